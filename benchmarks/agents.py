@@ -16,6 +16,8 @@ import psutil
 from ringsum.lab import Fleet, StoreKind
 from ringsum.launch.board import Board
 from ringsum.launch.delegate import Delegate
+from ringsum.launch.identity import Claim
+from ringsum.launch.reasons import Fate
 from ringsum.launch.roster import ENDED, RUNNING, Report, Roster, Terms, new_agent
 
 READS, WRITES, READ_BYTES, WRITTEN_BYTES = range(4)
@@ -64,16 +66,16 @@ def play(numbers: range, terms: Terms, url: str, secret: str, world: Any, counts
                 delegate.close()
             if delegate.error:
                 raise delegate.error
-            report = Report(terms.shape, terms.hosts, "10.0.0.1:29500")
+            report = Report(terms.claim, terms.hosts, "10.0.0.1:29500")
             if roster := delegate.roster:
                 if tickets.get(agent, (None,))[0] is not roster:
                     at = roster.seat_of(agent)
                     tickets[agent] = roster, 0 if at is None else roster.seats[at].ticket
                 is_lost = roster.generation <= world[0]
-                is_done = is_lost or bool(world[2])
+                fate = Fate.FAILED if is_lost else Fate.FINISHED if world[2] else Fate.WORKING
                 report = report._replace(ticket=tickets[agent][1], is_whole=True, has_formed=True)
-                report = report._replace(is_done=is_done, is_in_a_ring=not is_done)
-                report = report._replace(is_lost=is_lost, code=75 * is_lost)
+                report = report._replace(fate=fate, is_in_a_ring=fate == Fate.WORKING)
+                report = report._replace(is_lost=is_lost, failure=75 * is_lost)
             delegate.offer(report)
         time.sleep(0.2)
 
@@ -84,7 +86,7 @@ def main() -> None:
     parser.add_argument("--store", type=StoreKind, default=StoreKind.COORDINATOR)
     given = parser.parse_args()
     hosts, spares = given.hosts, max(1, given.hosts // 10)
-    terms = Terms(hosts, (hosts + 1) // 2, 1, restarts=3, wait=60, lost_after=10, shape="")
+    terms = Terms(hosts, (hosts + 1) // 2, 1, restarts=3, wait=60, lost_after=10, claim=Claim())
     context, cores = multiprocessing.get_context("spawn"), len(os.sched_getaffinity(0))
     world = context.RawArray("q", [-1, 0, 0])
     counts = [context.RawArray("q", 4) for _ in range(4 * cores)]
@@ -133,7 +135,7 @@ def main() -> None:
         for_a_while("settling", 10)
         world[2] = 1
         measure("the job ends", lambda roster: roster.phase == ENDED)
-        print(*(line for _, line in (board.roster() or Roster("", 0)).news), sep="\n")
+        print(*(line for _, line in (board.roster() or Roster(Claim(), 0)).news), sep="\n")
 
 
 if __name__ == "__main__":

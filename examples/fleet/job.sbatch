@@ -10,5 +10,7 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 ringsum run --hosts 3 -- python tra
 # srun fails for any host that was lost on the way, so ask how the job itself has ended.
 ringsum hosts --result
 code=$?
-[ $code = 75 ] && scontrol requeue "$SLURM_JOB_ID"
+# The id of an array's last task also names the whole array.
+task=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+[ $code = 75 ] && scontrol requeue "${task:-$SLURM_JOB_ID}"
 exit $code

@@ -56,6 +56,7 @@ class Hosts:
         self.folder, self.lab, self.agents = folder, lab, {}
         keys = ("RINGSUM_COORDINATOR", "RINGSUM_JOB", "RINGSUM_SECRET")
         self.env = os.environ | {key: lab.env[key] for key in keys}
+        self.env["_RINGSUM_TIDIES"] = "0"  # From a namespace, other tests' workers look dead.
         self.options, self.command = [], []
         self._signalled = []
 

@@ -1,19 +1,43 @@
-"""The real agents, crews and rules, with stand-ins for the clock, the store and the workers."""
+"""The real agents, rules and commands, with stand-ins for the clock, the store and the workers."""
 
+import os
+import random
 import signal
-import time
-from dataclasses import replace
+import tempfile
+from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
+import typer
 from open_bugs import given
-from ringsum.core.errors import LOST
-from ringsum.core.reporting import FINISHED, FORMED, JOINED, PAUSED
-from ringsum.launch import agent, crew, rules
-from ringsum.launch.roster import ENDED, Roster, Terms, host_of
+from ringsum.core import reporting
+from ringsum.core.errors import LOST, Error
+from ringsum.launch import agent, board, crew, delegate, roster, rules
+from ringsum.launch.identity import Claim
+from ringsum.launch.roster import Terms, host_of
 from ringsum.launch.variables import Layout
+from ringsum.tools.cli import hosts as commands
 
 GRACE = 1800
+
+
+class Store:
+    def __init__(self, fleet):
+        self.fleet = fleet
+
+    def read(self, key):
+        if not self.fleet.has_a_store:
+            raise ConnectionError("cannot reach the store")
+        return self.fleet.values.get(key, (0, None))
+
+    def is_at(self, key, version):
+        return self.read(key)[0] == version
+
+    def swap(self, key, version, value):
+        if is_current := self.is_at(key, version):
+            self.fleet.values[key] = version + 1, value
+        return is_current
 
 
 class Worker:
@@ -28,92 +52,109 @@ class Worker:
     def running(self):
         return self.returncode is None
 
+    @property
+    def steps(self):
+        return self.running and not self.hangs
+
     def start(self, env):
         self.starts, self.started_at, self.returncode = self.starts + 1, self.host.fleet.now, None
+        self.told = self.env | (env or {})
         self.script()
 
     def script(self):
         self.join()
 
     def join(self):
-        (self.host.directory / f"{FINISHED}{self.name}").unlink(missing_ok=True)
-        self.report(JOINED)
-        self.report(FORMED)
+        self.report("joining")
+        self.report("formed")
 
-    def report(self, word):
-        (self.host.directory / f"{word}{self.name}").touch()
+    def call(self, function, **options):
+        """As in the worker's own process."""
+        with mock.patch.object(os, "environ", self.told):
+            return function(**options)
+
+    def report(self, word, **options):
+        self.call(getattr(reporting, f"report_{word}"), **options)
 
     def exit(self, code):
         self.returncode = code if self.running else self.returncode
 
     def pause(self):
-        (self.host.directory / PAUSED).touch()
+        self.report("paused")
         self.exit(LOST)
 
     def ask_to_stop(self):
         """The test says what comes of it."""
+
+    def keep_outputs_open(self):
+        """It prints nothing."""
 
     def warn(self, number):
         """A `Job` handles no warning."""
 
 
 class Host:
-    """To its agent it is also the supervisor and the delegate."""
+    """One life of an agent. To that it is also the supervisor."""
 
-    period = 0.2
-
-    def __init__(self, fleet, name):
-        self.fleet, self.directory = fleet, fleet.folder / name
-        self.directory.mkdir()
-        self.workers, self.code, self.is_silent = [], None, False
-        self.roster, self.heard_at, self.first_roll = fleet.roster, fleet.now, fleet.roster.roll
+    def __init__(self, fleet, name, terms):
+        self.fleet, self.directory = fleet, Path(tempfile.mkdtemp(dir=fleet.folder))
+        self.workers, self.code, self.is_silent, self.terms = [], None, False, terms
         self.agent = agent.Agent(
             ["true"],
-            Layout(fleet.terms.per_host),
-            fleet.terms,
-            board=SimpleNamespace(url="", job="job"),
+            Layout(terms.per_host),
+            terms,
+            board=(own := fleet.board()),
             host=name,
             grace=GRACE,
             supervisor=self,
             output=lambda _, line, __: print(f"{fleet.now} s, {name}: {line}"),
         )
         self.name = self.agent._name
+        self.delegate = delegate.Delegate(own, self.name, terms)
 
     def tick(self):
-        """One turn of `Agent.run`."""
-        if self.fleet.has_a_store:
-            self.roster, self.heard_at = self.fleet.roster, self.fleet.now
-        if self.roster.phase == ENDED:
-            self.agent._stand_up()
-            self.code = self.roster.code
-            return
-        self.agent._follow(self.roster)
-        if self.fleet.has_a_store:
-            rolls = {"first_roll": self.first_roll, "roll": self.roster.roll}
-            self.fleet.reports[self.name] = self.agent._report()._replace(**rolls)
-        self.code = self.agent._parting(self, self.roster)
+        try:
+            self.delegate.tick()
+            self.code = self.agent.tick(self.delegate)
+            if self.code is None:
+                self.delegate.tick()
+        except Error as error:
+            print(f"{self.fleet.now} s, {self.name}: {error}")
+            self.code = 1
 
 
 class StagedFleet:
     def __init__(self, folder):
-        self.folder, self.hosts, self.reports = folder, {}, {}
-        self.roster, self.has_a_store = Roster("shape", 1), True
-        self.now = self._roll_at = self._epoch_at = 0
+        self.folder, self.hosts, self.values = folder, {}, {}
+        self.now, self.has_a_store = 0, True
 
-    def start(self, seated, spares="", per_host=1):
+    def board(self):
+        with mock.patch.object(board._core, "Store", lambda *_: Store(self)):
+            return board.Board("", "job", "a secret that is long enough")
+
+    def start(self, seated, spares="", per_host=1, **claim):
         """Each letter names a host."""
-        self.terms = Terms(len(seated), len(seated) // 2 + 1, per_host, 3, 60, 15, "shape")
+        self.terms = Terms(len(seated), len(seated) // 2 + 1, per_host, 3, 60, 15, Claim(**claim))
         for names in seated, spares:
-            self.hosts |= {name: Host(self, name) for name in names}
+            self.add(names)
             self.wait(30)
         given(self.training == sorted(seated * per_host), "all workers train")
         given(self.spares == [*spares], "the spares are listed")
         return self.hosts.values()
 
+    def add(self, names, **claim):
+        terms = self.terms._replace(claim=self.terms.claim._replace(**claim))
+        self.hosts |= (added := {name: Host(self, name, terms) for name in names})
+        return [*added.values()]
+
+    @property
+    def roster(self):
+        with mock.patch.object(self, "has_a_store", True):
+            return self.board().roster()
+
     @property
     def stepping(self):
-        workers = (worker for host in self._awake for worker in host.workers)
-        return [worker for worker in workers if worker.running and not worker.hangs]
+        return [worker for host in self.awake for worker in host.workers if worker.steps]
 
     @property
     def training(self):
@@ -124,60 +165,82 @@ class StagedFleet:
     def spares(self):
         return [*map(host_of, self.roster.spares)]
 
+    @property
+    def awake(self):
+        return [host for host in self.hosts.values() if host.code is None and not host.is_silent]
+
     def signal_all(self):
         """As Slurm does before the time limit. All workers that step save and pause."""
-        for host in self._awake:
+        for host in self.awake:
             host.agent.leave(signal.SIGTERM)
         self.wait(1)
         for worker in self.stepping:
             worker.pause()
 
+    def command(self, function, *arguments, **options):
+        """Runs a command of `ringsum` while time passes. Returns its code and its lines."""
+        lines = []
+        with mock.patch.object(typer, "echo", lines.append):
+            try:
+                function(*arguments, **options)
+            except typer.Exit as end:
+                return end.exit_code, lines
+            except Error as error:
+                return 1, [*lines, str(error)]
+        return 0, lines
+
     def drain(self, host):
-        self._write(replace(self.roster, draining=[host.name], roll=self.roster.roll + 1))
+        return self.command(commands.drain, host_of(host.name))[0]
+
+    def listing(self):
+        return self.command(commands.hosts)[1]
+
+    def result(self):
+        return self.command(commands.hosts, result=True)[0]
 
     def wait(self, seconds):
         for _ in range(seconds):
             self.now += 1
-            for host in self._awake:
-                host.tick()
-            if not self.has_a_store:
-                self._roll_at = self.now
-            elif self._awake and self.roster.phase != ENDED:
-                ages = self.now - self._roll_at, self.now - self._epoch_at
-                sight = rules.Sight(self.reports, *ages, self._members, set)
-                self._write(rules.decide(self.roster, self.terms, sight))
+            self.tick()
 
-    @property
-    def _awake(self):
-        return [host for host in self.hosts.values() if host.code is None and not host.is_silent]
-
-    def _members(self):
-        return {worker.name for worker in self.stepping}
-
-    def _write(self, roster):
-        if roster.roll != self.roster.roll:
-            self._roll_at = self.now
-        if roster.epoch != self.roster.epoch:
-            self._epoch_at = self.now
-        for _, line in sorted({*roster.news} - {*self.roster.news}):
-            print(f"{self.now} s: {line}")
-        if roster != self.roster:
-            self.roster = replace(roster, serial=roster.serial + 1)
+    def tick(self):
+        for host in self.awake:
+            host.tick()
 
 
-@pytest.fixture
-def fleet(tmp_path, monkeypatch):
+def staged(fleet, monkeypatch, worker=Worker, seed=0):
     def kill_together(workers):
         for worker in workers:
             worker.exit(-signal.SIGKILL)
 
-    fleet = StagedFleet(tmp_path)
-    clock = SimpleNamespace(monotonic=lambda: fleet.now, time=time.time)
+    dice = random.Random(seed)
+    clock = SimpleNamespace(monotonic=lambda: fleet.now, time=lambda: fleet.now)
+    clock.sleep = lambda _: fleet.wait(1)
     place = SimpleNamespace(address="", variables=lambda master: {})
+    names = SimpleNamespace(token_hex=lambda size: dice.randbytes(size).hex())
     monkeypatch.setattr(agent, "MeetingPlace", lambda board: place)
-    monkeypatch.setattr(agent, "Process", Worker)
-    for module in agent, crew:
+    monkeypatch.setattr(agent, "Process", worker)
+    monkeypatch.setattr(agent, "_TICK_SECONDS", 1)
+    monkeypatch.setattr(roster, "secrets", names)
+    monkeypatch.setattr(delegate, "random", dice)
+    monkeypatch.setattr(delegate.Delegate, "_serve", lambda _: None)
+    monkeypatch.setattr(delegate.Delegate, "_lost", lambda *_: set())
+    monkeypatch.setattr(delegate.Delegate, "_stepping", lambda _: {w.name for w in fleet.stepping})
+    monkeypatch.setattr(commands, "find_board", lambda *_: fleet.board())
+    for module in agent, crew, delegate, rules, commands:
         monkeypatch.setattr(module, "time", clock)
+    for module in agent, crew:
         monkeypatch.setattr(module, "kill_together", kill_together)
-        monkeypatch.setattr(module, "kill_strays", lambda *_: None)
+        monkeypatch.setattr(module, "kill_strays", forget_joiners)
     return fleet
+
+
+def forget_joiners(folder, worker="w*"):
+    for report in folder.glob(f"{reporting.JOINED}{worker}/*"):
+        report.unlink()
+        report.parent.rmdir()
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch):
+    return staged(StagedFleet(tmp_path), monkeypatch)

@@ -40,10 +40,10 @@ def test_a_job_resumes_soon_if_its_ring_cannot_go_on_and_not_otherwise(hosts, be
 
 def phase_after(newcomer, failures=0, present=AGENTS):
     """All hosts but the last are in a ring that cannot go on."""
-    stuck = Report("shape", HOSTS, roll=1, ticket=1, is_in_a_ring=True, is_stuck=True)
+    stuck = Report(TERMS.claim, HOSTS, roll=1, ticket=1, is_in_a_ring=True, is_stuck=True)
     reports = dict.fromkeys(present, stuck) | {AGENTS[-1]: stuck._replace(**newcomer)}
     seats = [Seat(agent, 1) for agent in AGENTS]
-    roster = Roster("shape", 1, phase=RUNNING, present=present, size=HOSTS, seats=seats)
+    roster = Roster(TERMS.claim, 1, phase=RUNNING, present=present, size=HOSTS, seats=seats)
     roster.failures = failures
     return rules.decide(roster, TERMS, rules.Sight(reports, 0, 0, set, set)).phase
 

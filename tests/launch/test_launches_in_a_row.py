@@ -145,7 +145,7 @@ def test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole(ho
     def reports():
         return board.reports(roster).values() if (roster := board.roster()) else ()
 
-    until(lambda: sum(each.has_finished for each in reports()) == 3)
+    until(lambda: sum(each.has_finishers for each in reports()) == 3)
     hosts.agents[drained].terminate()
     until(lambda: not is_listed(hosts, drained) or any(each.is_done for each in reports()))
     hosts.start("other", options=["--launch=another"])  # Its arrival makes the rules run.

@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from open_bugs import given, is_open
+from open_bugs import given
 
 IS_KILLED = """
 import os, ringsum
@@ -21,7 +21,6 @@ find /dev/shm -name 'killed.*' | wc -l
 """
 
 
-@is_open("ringsum-run-leaves-others-residuals")
 def test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left(tmp_path):
     shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec", ON_A_MACHINE_OF_ITS_OWN]
     command, env = [*shell, sys.executable, IS_KILLED], os.environ | {"TMPDIR": str(tmp_path)}

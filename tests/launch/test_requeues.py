@@ -4,7 +4,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from open_bugs import given, is_open
+from open_bugs import given
 from ringsum.core.errors import LOST
 from staged_fleet import fleet  # noqa: F401
 
@@ -24,7 +24,6 @@ def test_a_job_that_saves_at_the_warning_asks_for_a_requeue(fleet):
     assert results(fleet) == [(LOST, False)]
 
 
-@is_open("a-store-that-stalls-at-the-warning-costs-the-requeue")
 def test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning(fleet):
     fleet.start("abc")
     fleet.has_a_store = False
@@ -35,7 +34,6 @@ def test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning(fleet):
     assert results(fleet) == [(LOST, False)]
 
 
-@is_open("one-hung-worker-costs-the-requeue")
 def test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs(fleet):
     fleet.start("abc")
     fleet.stepping[1].hangs = True
@@ -44,7 +42,6 @@ def test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs(fleet):
     assert results(fleet) == [(LOST, False)]
 
 
-@is_open("a-failure-after-a-warning-exits-138")
 def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning(fleet):
     hosts = fleet.start("abc")
     for host in hosts:
@@ -55,7 +52,6 @@ def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warnin
     assert {host.code for host in hosts} <= {None, 0, LOST, 128 + signal.SIGTERM}
 
 
-@is_open("one-array-task-requeues-the-whole-sweep")
 def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):
     """Its job id is also the array's. Only stand-ins for the commands are on the path."""
     for name, body in {"srun": "exit 75", "ringsum": "exit 75", "scontrol": 'echo "$@"'}.items():

@@ -1,10 +1,11 @@
 """Each roll call costs the store a write from every host, and nothing compacts etcd."""
 
 from ringsum.launch import rules
+from ringsum.launch.identity import Claim
 from ringsum.launch.roster import RUNNING, Report, Roster, Seat, Terms
 
 HOSTS, DAY = 4, 86_400
-TERMS = Terms(HOSTS, 2, 1, 3, 60, 15, "shape")
+TERMS = Terms(HOSTS, 2, 1, 3, 60, 15, Claim())
 AGENTS = [f"n{number}/life" for number in range(HOSTS)]
 
 
@@ -12,7 +13,7 @@ def rolls(roster, members, seconds):
     """The roster after so long with these members, and the times of its roll calls."""
     stepping, times = {f"w{number}" for number in members}, [0]
     for now in range(4, seconds, 4):
-        report = Report("shape", HOSTS, roll=roster.roll, ticket=1, is_in_a_ring=True)
+        report = Report(Claim(), HOSTS, roll=roster.roll, ticket=1, is_in_a_ring=True)
         reports = dict.fromkeys(AGENTS, report)
         sight = rules.Sight(reports, now - times[-1], now, lambda: stepping, set)
         last, roster = roster, rules.decide(roster, TERMS, sight)
@@ -22,7 +23,7 @@ def rolls(roster, members, seconds):
 
 def test_a_worker_that_hangs_for_a_day_has_few_and_the_next_loss_is_noticed_at_once():
     seats = [Seat(agent, 1) for agent in AGENTS]
-    roster = Roster("shape", 1, phase=RUNNING, present=AGENTS, size=HOSTS, seats=seats)
+    roster = Roster(Claim(), 1, phase=RUNNING, present=AGENTS, size=HOSTS, seats=seats)
     roster, times = rolls(roster, [0, 1, 2], DAY)
     assert times[:3] == [8, 16, 24] and len(times) < 250 and times[-1] > DAY - 600
     assert rolls(roster, [0, 1], 20)[1] == [8, 16]

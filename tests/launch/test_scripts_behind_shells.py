@@ -89,10 +89,10 @@ def test_a_script_can_print_into_a_pipe_while_it_saves(tmp_path, output):
     assert (tmp_path / "log").read_text() == "last words\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the signal kills the reading shell")
-def test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output(tmp_path):
+@pytest.mark.parametrize("line", ['said=$("$@")', 'mkfifo pipe; cat < pipe & "$@" > pipe'])
+def test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output(tmp_path, line):
     (tmp_path / "go").touch()
-    front = """echo 'print("last words"); open("printed", "w")' >> train.py; said=$("$@")"""
+    front = """echo 'print("last words"); open("printed", "w")' >> train.py; """ + line
     with training(tmp_path, front) as (launcher, _):
         launcher.terminate()
         launcher.wait(120)

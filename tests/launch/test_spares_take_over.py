@@ -2,15 +2,14 @@
 
 import signal
 
-from open_bugs import given, is_open
-from ringsum.core.reporting import FINISHED
+from open_bugs import given
 from staged_fleet import GRACE, fleet  # noqa: F401
 
 
 def fails_from_now_on(worker, *, passes_an_ended_job=False):
     def script():
         if passes_an_ended_job:
-            worker.report(FINISHED)
+            worker.report("finished")
         worker.exit(1)
 
     worker.script = script
@@ -25,7 +24,6 @@ def test_a_spare_replaces_a_host_whose_workers_all_keep_failing(fleet):
     assert fleet.training == [*"aaccdd"]
 
 
-@is_open("a-host-with-one-failing-worker-is-never-replaced")
 def test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing(fleet):
     _, sick, *_ = fleet.start("abc", "d", per_host=2)
     fails_from_now_on(sick.workers[0])
@@ -33,7 +31,6 @@ def test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing(fleet):
     assert fleet.training == [*"aaccdd"]
 
 
-@is_open("one-sick-host-ends-a-scripts-second-job")
 def test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job(fleet):
     _, sick, *_ = fleet.start("abc", "d")
     fails_from_now_on(sick.workers[0], passes_an_ended_job=True)
@@ -41,12 +38,11 @@ def test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job(flee
     assert fleet.training == [*"acd"]
 
 
-@is_open("a-death-between-two-jobs-gets-no-restart")
 def test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted(fleet):
     fleet.start("abc")
     *others, victim = workers = fleet.stepping
     for worker in workers:
-        worker.report(FINISHED)
+        worker.report("finished")
     victim.exit(-signal.SIGKILL)
     fleet.wait(2)
     for worker in others:
@@ -55,7 +51,6 @@ def test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted(fleet):
     assert fleet.training == [*"abc"]
 
 
-@is_open("a-frozen-worker-keeps-its-seat")
 def test_a_spare_replaces_a_host_whose_worker_stays_frozen(fleet):
     _, sick, *_ = fleet.start("abc", "d")
     sick.workers[0].hangs = True
@@ -63,7 +58,6 @@ def test_a_spare_replaces_a_host_whose_worker_stays_frozen(fleet):
     assert fleet.training == [*"acd"]
 
 
-@is_open("a-preempted-host-pauses-the-job-for-good")
 def test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed(fleet):
     _, preempted, _ = fleet.start("ab", "c")
     preempted.agent.leave(signal.SIGTERM)
@@ -77,7 +71,6 @@ def test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_kill
     assert fleet.training == [*"ac"]
 
 
-@is_open("a-drained-host-trains-again")
 def test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again(fleet):
     lost, drained, *_ = fleet.start("abc", "d")
     drained.is_silent = True
@@ -91,9 +84,10 @@ def test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again(fleet):
     assert fleet.training == [*"cd"]
 
 
-@is_open("a-dead-spare-stays-listed")
 def test_a_spare_that_was_killed_leaves_the_list(fleet):
     *_, spare = fleet.start("ab", "c")
     spare.is_silent = True
     fleet.wait(3600)
+    assert "  spare  c (silent)" in fleet.listing()
+    fleet.wait(20)
     assert fleet.spares == []

@@ -1,12 +1,11 @@
 """The operator's commands find a job that `ringsum run` has started on this machine."""
 
 import ringsum
-from open_bugs import given, is_open
+from open_bugs import given
 from ringsum.launch import scratch
 from ringsum.tools.cli import local_jobs, status
 
 
-@is_open("orders-cannot-find-a-local-job-with-its-own-name")
 def test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret(tmp_path, monkeypatch):
     monkeypatch.delenv("RINGSUM_SECRET", raising=False)
     monkeypatch.setattr(scratch, "folders", lambda: [tmp_path])

@@ -1,4 +1,4 @@
-"""What a worker tells `ringsum run`, by leaving empty files in its folder."""
+"""What a worker tells `ringsum run`, by leaving files in its folder."""
 
 import os
 from contextlib import suppress
@@ -10,9 +10,11 @@ REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
 WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
-LOCKSTEP, PAUSED, HELD = "lockstep", "paused", "held"
+OPENED = "_RINGSUM_OPENED"
+"""How many of the script's jobs had begun before this run of it, if `ringsum run` knows."""
+LOCKSTEP, PAUSED, HELD, ASKED, JOB = "lockstep", "paused", "held", "asked", "job"
 FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
-FAILED = "failed-"
+FAILED, JOINING, CLOSED, PASSED = "failed-", "joining-", "closed-", "passed-"
 
 
 def report_joining() -> None:
@@ -20,14 +22,29 @@ def report_joining() -> None:
     for owner in (os.getpgrp(), os.environ.get(WORKER)):
         _report(f"{JOINED}{owner}/{os.getpid()}")
     report_stuck(holds=True)
-    # In a script's next job, restarts are wanted again.
-    _report(f"{FINISHED}{os.environ.get(WORKER)}", holds=False)
+    _report(f"{JOINING}{os.environ.get(WORKER)}")
+    for word in (FINISHED, CLOSED):  # Of the script's last job.
+        _report(f"{word}{os.environ.get(WORKER)}", holds=False)
 
 
 def report_formed() -> None:
     """Tells `ringsum run` that this worker is past the rendezvous."""
     report_stuck(holds=False)
     _report(f"{FORMED}{os.environ.get(WORKER)}")
+    _report(f"{JOINING}{os.environ.get(WORKER)}", holds=False)
+
+
+def report_name(job: str) -> None:
+    """Lets the operator's commands find a job that its script has named."""
+    if folder := os.environ.get(REPORTS):
+        with suppress(OSError):
+            Path(folder, JOB).write_text(job)
+
+
+def report_closed() -> None:
+    """Tells `ringsum run` that this worker is out of its ring on purpose."""
+    with suppress(OSError):
+        _report(f"{CLOSED}{os.environ.get(WORKER)}")
 
 
 def report_stuck(*, holds: bool) -> None:
@@ -49,7 +66,13 @@ def report_lockstep() -> None:
 
 def report_paused() -> None:
     """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
+    _report(f"{PAUSED}-{os.environ.get(WORKER)}")
     _report(PAUSED)
+
+
+def report_asked() -> None:
+    """Tells `ringsum run` that a pause was requested, and is not the job's answer to signals."""
+    _report(ASKED)
 
 
 def report_held() -> None:
@@ -60,6 +83,22 @@ def report_held() -> None:
 def report_finished() -> None:
     """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
     _report(f"{FINISHED}{os.environ.get(WORKER)}")
+    if folder := os.environ.get(REPORTS):  # Each of a replica's processes counts for itself.
+        _report(tally := f"{PASSED}{os.environ.get(WORKER)}/{os.environ.get('LOCAL_RANK')}")
+        path = Path(folder, tally)
+        os.truncate(path, path.stat().st_size + 1)  # A length needs no room in a full /dev/shm.
+
+
+def jobs_passed(folder: Path, worker: str) -> int:
+    """How many `Job`s a worker's run has finished, or has found finished."""
+    return max((it.stat().st_size for it in (folder / f"{PASSED}{worker}").glob("*")), default=0)
+
+
+def is_a_new_job() -> bool:
+    """Whether `ringsum run` says that nobody had begun the job that this script has come to."""
+    if not (opened := os.environ.get(OPENED)):
+        return False
+    return jobs_passed(Path(os.environ[REPORTS]), os.environ[WORKER]) >= int(opened)
 
 
 def _report(word: str, *, holds: bool = True) -> None:

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from contextlib import closing
 
 from ringsum.core.errors import LOST, Error
-from ringsum.core.launchers import is_restart
 from ringsum.core.names import some_of
 from ringsum.core.reporting import WORKER
 from ringsum.launch import rules
@@ -18,6 +17,7 @@ from ringsum.launch.delegate import Delegate
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.meeting import MeetingPlace
 from ringsum.launch.process import Output, Process, kill_together
+from ringsum.launch.reasons import Cause, Fate
 from ringsum.launch.roster import (
     CLOSING,
     ENDED,
@@ -40,6 +40,8 @@ _SPEAKERS = 5
 _REMINDS_EVERY_SECONDS = 10.0
 _STUCK_AFTER_SECONDS = 20.0
 """A ring that can take its newcomers has begun to do so long before."""
+_IDLE_TIMES_LOST_AFTER = 30
+"""A worker that its ring has evicted is back long before, unless it hangs."""
 _AWAITS_THE_STORE_SECONDS = 300.0
 """To tell the others that this host's workers have finished, or have paused."""
 
@@ -67,45 +69,53 @@ class Agent:
         self._crew: Crew | None = None
         self._has_given_up = False
         self._left_at: float | None = None
-        self._parting_code = 0
-        self._warning = 0
+        self._leaves, self._signal = Cause.NONE, 0
+        self._idle_since: dict[Process, float] = {}
         self._busy_at = self._reminded_at = time.monotonic()
-        self._not_stranded_at = self._needed_at = time.monotonic()
+        self._not_stranded_at = time.monotonic()
         self._stuck_ticks = 0
         self._news_of, self._last_news = "", 0
 
     def leave(self, number: int = 0) -> None:
         """Drains this host, for a signal or an order. A signal's handler may call it."""
+        self._leave(Cause.SIGNAL if number else Cause.ORDER, number)
+
+    def _leave(self, cause: Cause, number: int = 0) -> None:
         if self._left_at is None:
-            self._left_at, self._parting_code = time.monotonic(), number and 128 + number
+            self._left_at, self._leaves, self._signal = time.monotonic(), cause, number
+            if crew := self._crew:
+                crew.note_a_signal()
             self._say(f"{host_of(self._name)} leaves; workers have {self._grace:g} s to end")
 
     def warn(self, number: int) -> None:
         """Passes on a scheduler's warning of a time limit. A signal's handler may call it."""
         if crew := self._crew:
-            self._warning, crew.warned_until = number, time.monotonic() + self._grace
+            crew.warned_until = time.monotonic() + self._grace
             crew.warn(number)
 
     def run(self) -> int:
         """Returns the job's code, or this host's if the job goes on without it."""
         self._find_the_store()
         with closing(Delegate(self._board, self._name, self._terms)) as delegate:
-            while True:
-                if delegate.error:
-                    raise delegate.error
-                if roster := delegate.roster:
-                    if roster.is_of(self._terms) or roster.phase == ENDED:
-                        self._print_news(roster)
-                    if roster.phase == ENDED:
-                        self._stand_up()
-                        return roster.code
-                    self._follow(roster)
-                self._time_a_stuck_ring(delegate)
-                delegate.offer(self._report())
-                if (code := self._parting(delegate, roster)) is not None:
-                    return code
-                self._remind(delegate, roster)
+            while (code := self.tick(delegate)) is None:
                 self._supervisor.wait_for_an_exit(_TICK_SECONDS)
+            return code
+
+    def tick(self, delegate: Delegate) -> int | None:
+        """Returns the code to exit with, if it is time."""
+        if delegate.error:
+            raise delegate.error
+        if roster := delegate.roster:
+            if roster.admits(self._name, self._terms.claim) or roster.phase == ENDED:
+                self._print_news(roster)
+            if roster.phase == ENDED:
+                self._stand_up()
+                return roster.code
+            self._follow(roster)
+        self._time_a_stuck_ring(delegate)
+        delegate.offer(self._report())
+        self._remind(delegate, roster)
+        return self._parting(delegate, roster)
 
     def _find_the_store(self) -> None:
         """Its name may come to resolve only after this host has started."""
@@ -129,8 +139,12 @@ class Agent:
             if at is not None and roster.phase == RUNNING and self._left_at is None:
                 self._crew = self._muster(roster, at)
                 self._crew.start()
-        if (crew := self._crew) and not crew.is_done:
-            self._tend(crew, roster)
+        self._seat = seat
+        if crew := self._crew:
+            crew.progress.stage = max(crew.progress.stage, roster.stage)
+            crew.progress.opened = max(crew.progress.opened, roster.opened or 0)
+            if not crew.is_done:
+                self._tend(crew, roster)
 
     def _tend(self, crew: Crew, roster: Roster) -> None:
         now = self._busy_at = time.monotonic()
@@ -139,27 +153,23 @@ class Agent:
         is_young = time.time() - roster.started_at < rules.FORGIVES_AFTER_SECONDS
         crew.restarts = self._terms.restarts - roster.failures * is_young
         crew.is_told_over = roster.phase != RUNNING
-        for worker in crew.workers:
-            worker.env |= _accepting(roster)
+        crew.is_told_paused, crew.is_told_of_a_result = roster.has_paused, roster.has_a_result
+        is_told_to_go = self._leaves in (Cause.ORDER, Cause.SIGNAL) or self._seat.is_relieved
         if roster.phase == FAILING and self._left_at is None:
             crew.abandon()
-        elif not crew.is_stopping and (roster.phase in STOPS or self._left_at is not None):
-            # A script that is saving on a warning, or ending after a pause, may not handle SIGTERM.
-            is_saving = crew.is_paused or (self._left_at is None and now < crew.warned_until)
-            crew.ask_to_stop(self._grace, signals=not is_saving)
-        was_stopping = crew.is_stopping
+        elif is_told_to_go or roster.phase in STOPS:
+            crew.ask_to_stop(self._grace, spares_savers=not is_told_to_go)
         crew.tend()
-        if crew.code and now < crew.warned_until and not (was_stopping and crew.is_paused):
-            self.leave(self._warning)
+        if crew.has_quit_on_a_warning:
+            self._leave(Cause.WARNING)
+        idle = [it for it in crew.progress.in_rings if it.running and it.name in roster.idle]
+        self._idle_since = {worker: self._idle_since.get(worker, now) for worker in idle}
+        if crew.is_stopping and roster.phase == RUNNING:
+            crew.dismiss(0, self._hung)  # The ring has nothing more to get from them.
         if not ((roster.phase == CLOSING or crew.is_stopping) and crew.awaits_a_ring):
             self._not_stranded_at = now
         elif now - self._not_stranded_at > self._terms.lost_after:
             crew.dismiss(0)  # No ring will form, and they have nothing to save.
-        if not (roster.has_a_result and crew.has_only_laggards):
-            self._needed_at = now
-        elif now - self._needed_at > self._grace:
-            self._say("the job has its result, and these workers have outlasted the grace")
-            crew.dismiss(0)
         if crew.is_lost and crew.is_done:
             crew.announce_loss("this generation is over")
         is_its_own_end = not (crew.is_lost or crew.is_stopping or crew.is_paused)
@@ -172,12 +182,19 @@ class Agent:
         has_a_store = time.monotonic() - delegate.heard_at < self._terms.lost_after
         is_stuck = has_a_store and not delegate.trouble and self._crew and self._crew.is_stuck
         self._stuck_ticks = self._stuck_ticks + 1 if is_stuck else 0
+        if not has_a_store:  # The roster may be out of date.
+            self._idle_since = {}
+
+    @property
+    def _hung(self) -> list[Process]:
+        limit = time.monotonic() - _IDLE_TIMES_LOST_AFTER * self._terms.lost_after
+        return [worker for worker, since in self._idle_since.items() if since < limit]
 
     def _muster(self, roster: Roster, at: int) -> Crew:
         layout, board, folder = self._layout, self._board, self._supervisor.directory
         env = {key: value for key, value in os.environ.items() if key not in OF_A_PLACE}
         env |= layout.shared(folder, roster.size) | self._meeting.variables(roster.master)
-        env |= _accepting(roster) | {
+        env |= {
             "RINGSUM_COORDINATOR": board.url,
             "RINGSUM_JOB": board.job,
             "RINGSUM_HOST": host_of(self._name),
@@ -196,6 +213,8 @@ class Agent:
         ]
         crew = Crew(workers, folder, self._say)
         crew.is_all_of_the_job, crew.forgives_after = False, rules.FORGIVES_AFTER_SECONDS
+        crew.grace, crew.knows_the_past = self._grace, roster.opened is not None
+        crew.progress.opened = roster.opened or 0
         return crew
 
     def _stand_up(self) -> None:
@@ -206,41 +225,43 @@ class Agent:
             kill_together(crew.workers)
             kill_strays(self._supervisor.directory)
             shutil.rmtree(self._supervisor.directory / "state", ignore_errors=True)
-        self._crew = None
+        self._crew, self._idle_since = None, {}
 
     @property
     def _has_done_its_part(self) -> bool:
         """Such a host may go while others finish, as rank 0 does with a last export."""
-        crew = self._crew
-        is_done = crew and crew.is_done and not (crew.code or crew.is_stopping or crew.is_lost)
-        return bool(is_done)
+        return bool(self._crew and self._crew.fate == Fate.FINISHED and not self._crew.is_stopping)
 
     def _report(self) -> Report:
         report = Report(
-            self._terms.shape,
+            self._terms.claim,
             self._terms.hosts,
             self._meeting.address,
-            self._terms.launch,
-            is_leaving=self._left_at is not None and not self._has_done_its_part,
-            heeds_a_warning=self._warning > 0 and self._parting_code == 128 + self._warning,
+            leaves=Cause.NONE if self._has_done_its_part else self._leaves,
             has_given_up=self._has_given_up or self._left_at is not None,
             ticket=self._seat.ticket,
-            is_done=True,
+            fate=Fate.STOPPED,
         )
         if not (crew := self._crew):
             return report
         is_stuck = self._stuck_ticks * _TICK_SECONDS > _STUCK_AFTER_SECONDS
+        # A scheduler's signal may have come to a worker first.
+        is_excused = self._leaves in (Cause.SIGNAL, Cause.WARNING)
         return report._replace(
-            is_done=crew.is_done,
-            code=0 if crew.has_succeeded else crew.code,
+            fate=Fate.STOPPED if is_excused and crew.fate == Fate.FAILED else crew.fate,
+            failure=0 if is_excused else crew.failure,
             is_whole=crew.is_whole,
             is_lost=crew.is_lost,
             has_joined=crew.has_joined,
             has_formed=bool(crew.formed),
-            is_in_a_ring=any(worker.running for worker in crew.formed),
+            is_in_a_ring=crew.is_live,
             is_paused=crew.is_paused,
-            is_held=crew.is_held,
-            has_finished=bool(crew.finishers),
+            pause=crew.progress.pause,
+            stage=crew.progress.stage,
+            opened=crew.progress.opened,
+            has_finishers=bool(crew.progress.finishers),
+            is_cut_short=crew.is_cut_short and not crew.progress.finishers,
+            is_ailing=not crew.is_done and bool(crew.failure or self._hung),
             is_stuck=is_stuck,
             has_a_newcomer=is_stuck and crew.has_a_newcomer,
         )
@@ -252,10 +273,13 @@ class Agent:
             return None
         unheard = now - max(delegate.heard_at, self._busy_at)
         is_cut_off = unheard > self._terms.lost_after + delegate.period
-        if crew and is_cut_off and (self._left_at or unheard > _AWAITS_THE_STORE_SECONDS):
-            if crew.is_paused:
-                return LOST
-            if crew.has_succeeded or self._has_done_its_part:
+        if crew and is_cut_off:
+            # Without the store nobody learns of the pause, and so nobody requeues the job.
+            has_saved = crew.is_paused or (crew.is_whole and self._left_at is not None)
+            if has_saved and crew.fate != Fate.FINISHED:
+                return LOST if unheard > _AWAITS_THE_STORE_SECONDS else None
+            has_waited = self._left_at or unheard > _AWAITS_THE_STORE_SECONDS
+            if crew.fate == Fate.FINISHED and has_waited:
                 return 0
         if self._left_at is not None:
             # If the signal has gone to all, the job is about to stop, and its code is ours.
@@ -266,6 +290,10 @@ class Agent:
         if unheard > rules.GIVES_UP_AFTER_SECONDS:
             raise Error(f"the store has not answered for {unheard:.0f} s: {delegate.trouble}")
         return None
+
+    @property
+    def _parting_code(self) -> int:
+        return {Cause.SIGNAL: 128 + self._signal, Cause.WARNING: LOST}.get(self._leaves, 0)
 
     def _print_news(self, roster: Roster) -> None:
         if self._news_of != roster.identity:  # What came before this agent's time is no news.
@@ -287,21 +315,15 @@ class Agent:
         self._reminded_at = time.monotonic()
         if delegate.trouble:
             self._say(delegate.trouble)
-        elif roster and not roster.is_of(self._terms):
-            other = f"--launch {roster.launch}" if roster.launch else "a launch with no --launch"
+        elif roster and not roster.admits(self._name, self._terms.claim):
+            name = roster.claim.launch
+            other = f"--launch {name}" if name else "a launch with no --launch"
             self._say(f"this launch of job {self._board.job} waits for the end of {other}")
         elif roster and roster.phase == GATHERING and self._speaks_for_all(roster):
-            here = [*map(host_of, roster.present)]
+            here = [*map(host_of, roster.spares)]
             missing = self._terms.names.difference(here)
             who = f"missing: {some_of(missing)}" if missing else f"here: {some_of(here)}"
             self._say(f"job {self._board.job} has {len(here)} of {self._terms.hosts} hosts; {who}")
 
     def _say(self, line: str) -> None:
         self._output("ringsum", line, True)
-
-
-def _accepting(roster: Roster) -> dict[str, str]:
-    """A restarted `Job` expects its folder, but may have none before the launch has had a ring."""
-    is_new = roster.last_formed < 0 and not is_restart()
-    names = [os.environ.get("RINGSUM_ACCEPT"), "new-folder" if is_new else None]
-    return {"RINGSUM_ACCEPT": ",".join(filter(None, names))}

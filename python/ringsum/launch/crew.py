@@ -1,23 +1,41 @@
 """One host's workers through one generation: who is restarted alone, and how they end."""
 
 import math
-import os
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.reporting import FAILED, FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED, STUCK
+from ringsum.core.names import some_of
+from ringsum.core.reporting import (
+    CLOSED,
+    FAILED,
+    FINISHED,
+    FORMED,
+    JOINED,
+    JOINING,
+    LOCKSTEP,
+    OPENED,
+    PAUSED,
+    STUCK,
+)
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
+from ringsum.launch.progress import HAS_PAUSED, Progress
+from ringsum.launch.reasons import Fate, is_past_a_job
 
+_FIRST = "w0"
 _LAST_WORDS_SECONDS = 3.0
 """How long the rest of a lockstep job have to name a loss, before they are killed."""
 _AWAITS_ORDERS_SECONDS = 300.0
 """In a fleet a failure may be the end of a save for another host's drain, so the roster decides."""
 _WATCHDOG_SECONDS = 1.5
 """One that outlives another's exit on a loss by so long is frozen or cut off."""
+_OUTLASTS_A_PAUSE_SECONDS = 30.0
+"""One that has not heard of its job's pause by then hangs, and has nothing left to save."""
+_OUTLASTS_A_JOB_SECONDS = 60.0
+"""So does one that has not heard of its job's end, and the next job cannot start without it."""
 
 
 class Crew:
@@ -27,17 +45,24 @@ class Crew:
         self, workers: Sequence[Process], reports: Path, say: Callable[[str], None]
     ) -> None:
         self.workers = workers
+        self.progress = Progress(workers, reports)
+        self.knows_the_past = False
+        """Whether `progress` counts all the jobs that this launch has begun, in any requeue."""
+        self.grace = math.inf
+        """How long a worker that is behind may go on, once a script has run to its end."""
         self.restarts = 0
         """How often a worker may be started again alone."""
         self.forgives_after = math.inf
         """A run of so many seconds starts its worker's count afresh."""
         self.is_all_of_the_job = True
         self.is_told_whole = self.is_told_over = False
+        self.is_told_paused = self.is_told_of_a_result = False
         """What other hosts have found."""
         self.warned_until = -math.inf
         """Until then, a worker that fails is taken to have saved and quit on a warning."""
         self.code = 0
         """Of the first worker to fail for good, as a shell would give it."""
+        self.has_quit_on_a_warning = False
         self.is_lost = False
         """These workers cannot go on, and all the job's must start again."""
         self._reports, self._say = reports, say
@@ -46,7 +71,13 @@ class Crew:
         """The exit code of each worker's last run that failed by itself."""
         self._fallen: list[Process] = []
         """Those that failed by themselves once the job was lost, earliest first."""
-        self._joiners: set[Process] = set()
+        self._at_fault: dict[Process, int] = {}
+        """Those that have failed for good before any signal or pause, with their codes."""
+        self._signalled: set[Process] = set()
+        self._warned: dict[Process, bool] = {}
+        """Those that have handled a warning, and whether SIGTERM would kill them as they save."""
+        self._closed_at_the_signal: set[Process] = set()
+        self._paused_at = self._result_at = self._left_behind_at = math.inf
         self._forgiven = dict.fromkeys(workers, 0)
         self._deadline: float | None = None
         self._last_words = math.inf
@@ -62,59 +93,76 @@ class Crew:
     @property
     def is_whole(self) -> bool:
         """No worker can be restarted alone."""
-        return self.is_told_whole or (self._reports / LOCKSTEP).exists()
+        return self.is_told_whole or self.progress.holds(LOCKSTEP)
 
     @property
     def is_paused(self) -> bool:
-        return (self._reports / PAUSED).exists()
+        return self.progress.holds(PAUSED)
 
     @property
-    def is_held(self) -> bool:
-        """It has paused on an order."""
-        return self.is_paused and (self._reports / HELD).exists()
+    def fate(self) -> Fate:
+        if self._waiting:
+            return Fate.WORKING
+        if self.failure:
+            return Fate.FAILED
+        if finishers := self.progress.finishers:
+            needed = [*finishers, *(worker for worker in self.workers if worker.name == _FIRST)]
+        elif self.is_stopping or self.is_paused or self.is_lost:
+            return Fate.STOPPED
+        else:
+            needed = [*self.workers]
+        return Fate.STOPPED if any(worker.returncode for worker in needed) else Fate.FINISHED
+
+    @property
+    def failure(self) -> int:
+        """The code of the first to fail by itself. A `Job` makes up for those that it has lost."""
+        if self.is_lost:
+            return self.code
+        liable = self.progress.finishers or self.workers
+        return next((code for worker, code in self._at_fault.items() if worker in liable), 0)
+
+    @property
+    def has_succeeded(self) -> bool:
+        return {worker.returncode for worker in self.progress.finishers} == {0}
+
+    @property
+    def is_cut_short(self) -> bool:
+        return any(worker.returncode for worker in self._closed_at_the_signal)
 
     @property
     def has_joined(self) -> bool:
         """Each has called `join`, in some run."""
-        return len(self._joiners) == len(self.workers)
+        return len(self.progress.joiners) == len(self.workers)
 
     @property
-    def finishers(self) -> list[Process]:
-        """Those that have found that the job has its result."""
-        return self._reporting(FINISHED)
-
-    @property
-    def formed(self) -> list[Process]:
+    def formed(self) -> set[Process]:
         """Those whose latest run has been in a ring."""
         return self._reporting(FORMED)
 
     @property
-    def has_succeeded(self) -> bool:
-        return {worker.returncode for worker in self.finishers} == {0}
+    def is_live(self) -> bool:
+        """One runs that is past its rendezvous, or past its `Job`."""
+        live = self._reporting(FINISHED) | (self.formed - self._reporting(JOINING))
+        return any(worker.running for worker in live)
 
     @property
     def awaits_a_ring(self) -> bool:
         """All that still run are in their first call of `join`."""
-        return {*self._waiting} <= {*self._reporting(JOINED)} - {*self.formed}
+        return {*self._waiting} <= self._reporting(JOINED) - self._reporting(FORMED, FINISHED)
 
     @property
     def is_stuck(self) -> bool:
         """Each is in `join`, or in a ring that cannot go on."""
-        return not self.is_done and {*self._waiting} <= {*self._reporting(STUCK)}
+        stuck = self._reporting(STUCK) - self._reporting(FINISHED)
+        return not self.is_done and {*self._waiting} <= stuck
 
     @property
     def has_a_newcomer(self) -> bool:
-        return not {*self._waiting} <= {*self.formed}
-
-    @property
-    def has_only_laggards(self) -> bool:
-        """None of those that still run has found that the job has its result."""
-        return not {*self._waiting} & {*self.finishers}
+        return not {*self._waiting} <= self.formed
 
     def start(self) -> None:
         """Starts all the workers, as a new generation."""
-        for report in (PAUSED, HELD, *(f"{FINISHED}{worker.name}" for worker in self.workers)):
-            (self._reports / report).unlink(missing_ok=True)
+        self.progress.forget_a_generation()
         for worker in self.workers:
             self._start(worker)
         self.watch()
@@ -123,28 +171,41 @@ class Crew:
         """Takes charge of the workers that have been started, by whomever."""
         self._waiting = [worker for worker in self.workers if worker.starts]
         self.code, self.is_lost, self._last_words, self._fallen = 0, False, math.inf, []
+        self._at_fault, self._paused_at, self._result_at = {}, math.inf, math.inf
 
-    def ask_to_stop(self, grace: float, *, signals: bool = True) -> None:
-        """Sends SIGTERM. Nobody is restarted after that, and whoever outlasts `grace` is killed.
+    def note_a_signal(self) -> None:
+        """It may have gone to the workers too, so this is for its handler."""
+        closed = self.formed - self.progress.in_rings - self._reporting(JOINING, FINISHED)
+        self._closed_at_the_signal = {worker for worker in closed if worker.running}
+        for worker in self.workers:
+            worker.keep_outputs_open()
+
+    def ask_to_stop(self, grace: float, *, spares_savers: bool = False) -> None:
+        """Sends each one SIGTERM. Nobody is restarted, and whoever outlasts `grace` is killed.
 
         It takes no lock, so that a signal's handler may call it.
         """
-        self._deadline = time.monotonic() + grace
-        for worker in self.workers if signals else ():
-            worker.ask_to_stop()
+        self._deadline = self._deadline or time.monotonic() + grace
+        # A script that is ending after a pause may not handle SIGTERM.
+        for worker in () if self.is_paused and not self.is_all_of_the_job else self.workers:
+            if worker not in self._signalled and not (spares_savers and self._is_saving(worker)):
+                self._signalled.add(worker)
+                worker.ask_to_stop()
 
     def warn(self, number: int) -> None:
         """Sends a signal to the workers' processes that handle it. It takes no lock either."""
         for worker in self.workers:
-            worker.warn(number)
+            if worker.warn(number):
+                self._warned[worker] = not worker.handles(signal.SIGTERM)
 
     def abandon(self) -> None:
         """The job has lost a worker, and cannot go on without it."""
         self._lose(_LAST_WORDS_SECONDS)
 
-    def dismiss(self, code: int) -> None:
-        """Kills those that are left, since the job is over. Each has its last failure's code."""
-        kill_together(left := [worker for worker in self._waiting if worker.running])
+    def dismiss(self, code: int, among: Iterable[Process] | None = None) -> None:
+        """Kills those that are left, since they have nothing to do. Each keeps its last failure."""
+        chosen = {*(self.workers if among is None else among)}
+        kill_together(left := [it for it in self._waiting if it.running and it in chosen])
         for worker in left:
             self._retire(worker, self._failures.get(worker, code), "the job is over")
 
@@ -152,10 +213,11 @@ class Crew:
         """Acts on the runs that have ended. It waits only for those that it kills."""
         ended = [worker for worker in self._waiting if not worker.running]
         failed = [worker for worker in ended if worker.returncode]
-        self._joiners.update(self._reporting(JOINED))
-        if failed and not self.is_stopping and time.monotonic() < self.warned_until:
-            self._deadline = self.warned_until
-        is_over = self.is_stopping or self.is_paused or self.finishers
+        self.progress.read(self._waiting)
+        if not (self.is_stopping and self.is_paused) and any(map(self._heeds_a_warning, failed)):
+            self.has_quit_on_a_warning = True
+            self._deadline = self._deadline or self.warned_until
+        is_over = self.is_stopping or self.is_paused or self.progress.finishers
         if not is_over and any(self.is_whole or _asks_for_all(worker) for worker in failed):
             self._lose(_LAST_WORDS_SECONDS if self.is_all_of_the_job else _AWAITS_ORDERS_SECONDS)
         for worker in ended:
@@ -163,6 +225,9 @@ class Crew:
                 self._note_loss(worker)
             else:
                 self._restart_or_retire(worker)
+        if self.grace < math.inf:
+            self._dismiss_laggards()
+            self._kill_those_left_behind()
         if self._waiting and time.monotonic() > (self._deadline or self._last_words):
             if self.is_stopping:
                 self._say("the grace is over, so the workers are killed")
@@ -175,6 +240,42 @@ class Crew:
         """Names the worker that caused it, if that was one of these."""
         if cause := self._cause():
             self._say(f"{fate(cause.name, cause.returncode or 0)}; {consequence}")
+
+    def _heeds_a_warning(self, failed: Process) -> bool:
+        """Not if the warning never came to it, and the others can go on."""
+        has_died_of_it = abs(failed.returncode or 0) % 128 in (signal.SIGUSR1, signal.SIGUSR2)
+        has_had_it = failed in self._warned or has_died_of_it or self.is_whole
+        return has_had_it and time.monotonic() < self.warned_until
+
+    def _is_saving(self, worker: Process) -> bool:
+        is_warned = time.monotonic() < self.warned_until
+        return is_warned and (self.is_whole or self._warned.get(worker, False))
+
+    def _dismiss_laggards(self) -> None:
+        now = time.monotonic()
+        if self.is_paused or self.is_told_paused:
+            self._paused_at = min(self._paused_at, now)
+        self._result_at = min(self._result_at, now) if self._has_a_result() else math.inf
+        if now - self._paused_at > _OUTLASTS_A_PAUSE_SECONDS:
+            spared, why = self._reporting(HAS_PAUSED, CLOSED), "has saved and paused"
+        elif now - self._result_at > self.grace:
+            spared, why = {*self.progress.finishers}, "has its result, and the grace is over"
+        else:
+            return
+        if laggards := [it for it in self._waiting if it.running and it not in spared]:
+            self._say(f"the job {why}, so it ends {some_of(it.name for it in laggards)}")
+            self.dismiss(0, laggards)
+
+    def _kill_those_left_behind(self) -> None:
+        now, behind = time.monotonic(), [it for it in self.progress.left_behind if it.running]
+        self._left_behind_at = min(self._left_behind_at, now) if behind else math.inf
+        if now - self._left_behind_at > _OUTLASTS_A_JOB_SECONDS:
+            self._say(f"the script's next job waits for {some_of(it.name for it in behind)}")
+            kill_together(behind)
+
+    def _has_a_result(self) -> bool:
+        has_ended = any(worker.returncode == 0 for worker in self.progress.finishers)
+        return has_ended or self.is_told_of_a_result
 
     def _lose(self, seconds: float) -> None:
         self.is_lost, self._last_words = True, min(self._last_words, time.monotonic() + seconds)
@@ -207,7 +308,7 @@ class Crew:
         may_restart = code not in (0, BROKEN) and count <= self.restarts
         if not may_restart or self.is_stopping or self.is_paused:
             self._retire(worker, code, f"{len(self._waiting) - 1} still running")
-        elif self._is_over():
+        elif self._is_over_for(worker):
             self._retire(worker, code, "the job is over")
         else:
             self._say(f"{fate(worker.name, code)}; restart {count} of {self.restarts}")
@@ -216,28 +317,36 @@ class Crew:
     def _retire(self, worker: Process, code: int, consequence: str) -> None:
         self._waiting.remove(worker)
         kill_strays(self._reports, worker.name)
+        if code and not (self.is_stopping or self.is_paused):
+            self._at_fault[worker] = _as_a_shell_gives(code)
         if code:
             self._say(f"{fate(worker.name, code)}; {consequence}")
             self.code = self.code or _as_a_shell_gives(code)
 
-    def _is_over(self) -> bool:
+    def _is_over_for(self, failed: Process) -> bool:
         """A restart needs a ring to come back to, or else all the workers to start a new one."""
+        if self.is_whole:
+            return True
+        # What follows a `Job`, such as rank 0's export, needs nobody else.
+        was_killed = _as_a_shell_gives(self._failures[failed]) > 128
+        is_owed = was_killed if failed in self.progress.finishers else failed.name == _FIRST
+        if is_owed and is_past_a_job(self.progress.stage):
+            return False
         has_ended = any(worker.returncode in (0, BROKEN) for worker in self.workers)
         is_last = self.is_all_of_the_job and not any(worker.running for worker in self.workers)
-        return self.is_told_over or bool(self.finishers) or (has_ended and is_last)
+        return self.is_told_over or self._has_a_result() or (has_ended and is_last)
 
     def _start(self, worker: Process) -> None:
         kill_strays(self._reports, worker.name)
-        for word in (FORMED, STUCK, FAILED):
-            (self._reports / f"{word}{worker.name}").unlink(missing_ok=True)
+        self.progress.forget_a_run(worker)
         count = int(worker.env.get("RINGSUM_RESTART_COUNT") or 0) + worker.starts
-        worker.start({"RINGSUM_RESTART_COUNT": str(count)} if count else None)
+        env = {OPENED: str(self.progress.opened) if self.knows_the_past else ""}
+        worker.start(env | ({"RINGSUM_RESTART_COUNT": str(count)} if count else {}))
         if self.is_stopping:  # The signal came in between.
             worker.ask_to_stop()
 
-    def _reporting(self, word: str) -> list[Process]:
-        files = set(os.listdir(self._reports))
-        return [worker for worker in self.workers if f"{word}{worker.name}" in files]
+    def _reporting(self, *words: str) -> set[Process]:
+        return self.progress.reporting(*words)
 
 
 def by_blame(code: int) -> tuple[bool, bool]:

@@ -19,6 +19,7 @@ from ringsum.core.errors import SettingError
 from ringsum.core.launchers import GENERATIONS, rank_in
 from ringsum.launch import rules
 from ringsum.launch.board import AGENTS_A_BUCKET, Board
+from ringsum.launch.identity import Claim
 from ringsum.launch.roster import ENDED, GATHERING, RUNNING, Report, Roster, Terms, host_of
 
 _LOOKS_A_SECOND = 500
@@ -61,9 +62,9 @@ class Delegate:
 
     def offer(self, report: Report) -> None:
         """An agent that stops offering, as when a worker cannot be killed, misses roll calls."""
-        was_leaving = bool(self._offered and self._offered[0].is_leaving)
+        was_leaving = bool(self._offered and self._offered[0].leaves)
         self._offered = report, time.monotonic()
-        if report.is_leaving and not was_leaving:  # Or its workers' ends could pass for a failure.
+        if report.leaves and not was_leaving:  # Or its workers' ends could pass for a failure.
             self._has_news.set()
 
     def close(self) -> None:
@@ -73,20 +74,25 @@ class Delegate:
         while not self._is_closed and not (self.roster and self.roster.phase == ENDED):
             self._has_news.clear()
             try:
-                is_busy, self.trouble = self._look(), ""
-                self.heard_at = time.monotonic()
-            except (ConnectionError, PermissionError) as error:
-                # Others could not answer either, so their time starts again.
-                is_busy, self.trouble, self._since_roll = False, str(error), 0.0
-                if isinstance(error, PermissionError) and not self.roster:
-                    self.error = SettingError(self.trouble)
+                is_busy = self.tick()
             except Exception as error:
                 self.error = error
                 return
             self._has_news.wait(self.period * (random.uniform(0, 0.2) + (0 if is_busy else 0.8)))
 
-    def _look(self) -> bool:
+    def tick(self) -> bool:
         """Returns whether to look again soon."""
+        try:
+            is_busy, self.trouble = self._look(), ""
+            self.heard_at = time.monotonic()
+        except (ConnectionError, PermissionError) as error:
+            # Others could not answer either, so their time starts again.
+            is_busy, self.trouble, self._since_roll = False, str(error), 0.0
+            if isinstance(error, PermissionError) and not self.roster:
+                self.error = SettingError(self.trouble)
+        return is_busy
+
+    def _look(self) -> bool:
         self._answer = None if self._answers.empty() else self._answers.get()
         if not (roster := self._read()):
             return True
@@ -102,7 +108,7 @@ class Delegate:
             if not self._board.file(self._agent, report, roster):
                 return True
             self._filed = report
-        is_due = is_new or roster.shape != self._terms.shape or self._answer is not None
+        is_due = is_new or self._is_refused_by(roster) or self._answer is not None
         is_drawn = is_due or random.random() < _SURVEYS_A_PERIOD / self._crowd
         return is_drawn and self._survey(roster)
 
@@ -119,7 +125,7 @@ class Delegate:
         elif not found or found.phase == ENDED:
             self._board.replace(self._first_after(found))
             return None
-        elif found.is_of(self._terms) and found.phase in (GATHERING, RUNNING):
+        elif found.admits(self._agent, self._terms.claim) and found.phase in (GATHERING, RUNNING):
             self._launch = found.identity
         # A longer gap was this agent's own pause, or the store's.
         passed = min(gap, self.period + _LOOK_SECONDS)
@@ -131,33 +137,32 @@ class Delegate:
 
     def _own_end(self, found: Roster) -> Roster | None:
         """The last roster of this agent's launch, if that has ended."""
-        for outcome in reversed(found.outcomes):
-            if outcome.identity == self._launch or outcome.settles(self._terms):
-                if outcome.identity == found.identity:
-                    return found
-                end = replace(found, phase=ENDED, code=outcome.code, present=[])
-                end.tell(f"this launch has ended with code {outcome.code}, and another has begun")
-                return end
-        return None
+        if not (outcome := found.end_for(self._agent, self._terms.claim, self._launch)):
+            return None
+        if outcome.identity == found.identity:
+            return found
+        end = replace(found, phase=ENDED, result=outcome.result, failure=outcome.failure)
+        end.present = []
+        end.tell(f"this launch has ended with code {outcome.code}, and another has begun")
+        return end
 
     def _first_after(self, last: Roster | None) -> Roster:
-        terms, buckets = self._terms, math.ceil(self._terms.hosts / AGENTS_A_BUCKET)
-        return (
-            last.successor(terms, buckets) if last else Roster(terms.shape, buckets, terms.launch)
-        )
+        return Roster.first(self._terms, math.ceil(self._terms.hosts / AGENTS_A_BUCKET), last)
+
+    def _is_refused_by(self, roster: Roster) -> bool:
+        """It has this launch's name, or neither has one, so nothing says whose turn it is."""
+        claim = self._terms.claim
+        # A host that has rebooted repeats an ended launch, and may have to give way.
+        is_a_repeat = any(it.has_run(roster.claim.command) for it in roster.earlier)
+        is_open = roster.phase == RUNNING or (roster.phase == GATHERING and not is_a_repeat)
+        is_a_rival = is_open and roster.claim.launch == claim.launch
+        return is_a_rival and not roster.admits(self._agent, claim)
 
     def _survey(self, roster: Roster) -> bool:
-        reports, terms = self._board.reports(roster), self._terms
-        is_rival = roster.launch == terms.launch and roster.phase in (GATHERING, RUNNING)
-        if roster.phase == GATHERING and any(each.shape == roster.shape for each in roster.earlier):
-            is_rival = False  # A host that has rebooted repeats it, and may have to give way.
-        for other, report in reports.items() if is_rival and not roster.is_of(terms) else ():
-            if roster.is_of(report) and report.roll > (self._first_roll or 0):
-                raise SettingError(
-                    f"this agent has {terms.shape}, and that on {host_of(other)} has "
-                    f"{roster.shape}. Give every host the same, or this job a name of its own. "
-                    "For what differs between hosts, have the script read RINGSUM_HOST"
-                )
+        reports = {agent: Report.read([*it]) for agent, it in self._board.reports(roster).items()}
+        for other, report in reports.items() if self._is_refused_by(roster) else ():
+            if roster.admits(other, report.claim) and report.roll > (self._first_roll or 0):
+                raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
         ages = self._since_roll, self._since_epoch
         sight = rules.Sight(reports, *ages, self._stepping, partial(self._lost, roster))
         decided = rules.decide(roster, self._terms, sight)
@@ -191,6 +196,19 @@ class Delegate:
         self._answers.put(members)
         self._asks_the_ring_at = time.monotonic() + max(1, self._crowd / 2)
         self._has_news.set()
+
+
+def _refusal(own: Claim, other: Claim, host: str) -> str:
+    if own.shape != other.shape:
+        return (
+            f"this agent has {own.shape}, and that on {host} has {other.shape}. Give every host "
+            "the same, or this job a name of its own"
+        )
+    return (
+        f"this agent has another command than that on {host}, and may be of another launch. Give "
+        "every host the same, or each launch a --launch of its own. Within that, hosts with "
+        "different names may differ in their commands, if one srun starts them all or none does"
+    )
 
 
 def _age(roster: Roster) -> tuple[int, int]:

@@ -75,9 +75,16 @@ class Process:
             self._child.ask_to_stop()
         self.resume()
 
-    def warn(self, number: int) -> None:
+    def keep_outputs_open(self) -> None:
         if self._child:
-            self._child.warn(number)
+            self._child.keep_outputs_open()
+
+    def warn(self, number: int) -> bool:
+        """Returns whether any of its processes handles that signal, and so has had it."""
+        return bool(self._child and self._child.warn(number))
+
+    def handles(self, number: int) -> bool:
+        return bool(self._child and self._child.handlers_of(number))
 
     def pause(self) -> None:
         self.signal(signal.SIGSTOP)

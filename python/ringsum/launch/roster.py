@@ -2,9 +2,11 @@
 
 import secrets
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from ringsum.core.errors import LOST
+from ringsum.launch.identity import Claim, jobs_opened
+from ringsum.launch.identity import Outcome as Outcome
+from ringsum.launch.reasons import Cause, Fate, Result, exit_code
 
 GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
 """Before a generation; in it; once it has its result, and some workers still run; afterwards."""
@@ -24,44 +26,59 @@ class Terms(NamedTuple):
     restarts: int
     wait: float
     lost_after: float
-    shape: str
-    """The options and the command that all agents must share, in words."""
+    claim: Claim
     names: frozenset[str] = frozenset()
-    launch: str = ""
+    is_requeued: bool = False
 
 
 class Report(NamedTuple):
     """An agent writes it when it has changed, and to answer a roll call."""
 
-    shape: str
+    claim: Claim
     hosts: int
     address: str = ""
     """Its MASTER_ADDR:MASTER_PORT for the next generation."""
-    launch: str = ""
     first_roll: int = 0
     roll: int = 0
-    is_leaving: bool = False
-    heeds_a_warning: bool = False
-    """It leaves since a worker has quit on a warning of a time limit, which holds for all hosts."""
+    leaves: Cause = Cause.NONE
     has_given_up: bool = False
     """It takes no other seat: its workers have used up their restarts, or it is about to exit."""
     ticket: int = 0
     """Of the seat that the rest is about."""
-    is_done: bool = False
-    code: int = 0
+    fate: Fate = Fate.WORKING
+    failure: int = 0
+    """The code of the first worker to fail for good. Others may still run."""
     is_whole: bool = False
     is_lost: bool = False
+    """They cannot go on, unless all the job's workers start again."""
     has_joined: bool = False
     """All its workers have got as far as `join`."""
     has_formed: bool = False
     is_in_a_ring: bool = False
     is_paused: bool = False
-    is_held: bool = False
-    has_finished: bool = False
+    pause: Cause = Cause.NONE
+    """Who has asked for a pause, by the workers' word."""
+    stage: int = 0
+    opened: int = 0
+    has_finishers: bool = False
+    """Some have come past the `Job` that ends at that stage."""
+    is_cut_short: bool = False
+    """A signal has ended one that had closed its ring."""
+    is_ailing: bool = False
+    """One has failed for good, or the ring has long gone on without it."""
     is_stuck: bool = False
     """For some time, its workers have only waited for a ring, though the store has answered."""
     has_a_newcomer: bool = False
     """One of those has yet to be in any ring."""
+
+    @classmethod
+    def read(cls, row: list[Any]) -> "Report":
+        """From JSON."""
+        return cls(Claim(*row[0]), *row[1:])
+
+    @property
+    def is_done(self) -> bool:
+        return self.fate != Fate.WORKING
 
 
 class Seat(NamedTuple):
@@ -76,32 +93,24 @@ class Seat(NamedTuple):
     last_host: str = ""
     stands_in: bool = False
     """A host that had it in this generation went silent, and its workers may live."""
-
-
-class Outcome(NamedTuple):
-    """How a launch has ended, for its agents that hear of that late, or come after it."""
-
-    identity: str
-    launch: str
-    shape: str
-    code: int
-    is_held: bool
-
-    def settles(self, terms: Terms) -> bool:
-        """Whether an agent that comes with these terms has nothing left to run."""
-        is_its = (self.launch, self.shape) == (terms.launch, terms.shape)
-        return bool(self.launch) and is_its and self.code != LOST
+    is_relieved: bool = False
+    """Its workers must stop, since a spare can do better."""
+    was_absent: bool = False
+    """Nobody worked here when the launch came to its present stage."""
+    is_unfinished: bool = False
+    """An earlier host was cut off here in what the script does after its `Job`."""
 
 
 @dataclass
 class Roster:
     """Any agent may write the next one, by compare-and-swap."""
 
-    shape: str
+    claim: Claim
+    """That of the agent that opened this launch."""
     buckets: int
     """How many keys hold the reports."""
-    launch: str = ""
-    """What the user calls this launch."""
+    commands: dict[str, str] = field(default_factory=dict)
+    """Of each host that has been admitted."""
     identity: str = field(default_factory=lambda: secrets.token_hex(8))
     serial: int = 0
     phase: str = GATHERING
@@ -111,11 +120,19 @@ class Roster:
     idle_rolls: int = 0
     """Those in a row that were called since the ring had only `stepping` members."""
     stepping: int = 0
+    listed_at: float = 0.0
+    """When `ringsum hosts` last called the roll."""
     roll_of_the_stop: int = 0
     """The last before a generation ended with too few hosts for another."""
     present: list[str] = field(default_factory=list)
     """The agents that have missed no roll call since they last answered one."""
+    waiting: list[str] = field(default_factory=list)
+    """Those of them that are of other launches."""
+    returned: list[str] = field(default_factory=list)
     draining: list[str] = field(default_factory=list)
+    """All that were ordered out of this launch. A stalled one learns of that when it wakes."""
+    idle: list[str] = field(default_factory=list)
+    """The workers without which the ring goes on."""
     generation: int = -1
     size: int = 0
     """How many hosts the generation began with."""
@@ -132,41 +149,83 @@ class Roster:
     """Those that caused two in a row. They get a seat only if no other spare is left."""
     last_formed: int = -1
     """The last generation of this launch that had a ring."""
+    opened: int | None = 0
+    """How many of the script's jobs have had a ring, and so a folder. None if nobody knows."""
+    stage: int = 0
+    """The furthest that a script of this generation has come."""
     has_a_result: bool = False
-    """A script has ended whose `Job` had confirmed its last checkpoint."""
-    code: int = 0
-    is_held: bool = False
-    """It has paused on request, and not for a signal, so no scheduler should start it again."""
+    """A script has run to its end, after a `Job` that had confirmed its last checkpoint."""
+    reruns: int = 0
+    """Of what follows the `Job`, since rank 0 had failed to get there."""
+    pause: Cause = Cause.NONE
+    """Who has asked this generation to pause."""
+    has_paused: bool = False
+    """It has saved for that."""
+    is_signalled: bool = False
+    """Workers of it were signalled, and their agent could not say what came of that."""
+    result: Result = Result.NONE
+    failure: int = 0
     earlier: list[Outcome] = field(default_factory=list)
     """The job's last launches, oldest first."""
     news: list[tuple[int, str]] = field(default_factory=list)
 
+    def __post_init__(self) -> None:
+        """JSON has only lists."""
+        self.claim = Claim(*self.claim)
+        self.earlier = [Outcome(it[0], Claim(*it[1]), *it[2:]) for it in self.earlier]
+
+    @classmethod
+    def first(cls, terms: Terms, buckets: int, last: "Roster | None" = None) -> "Roster":
+        """Opens a launch, once the last has ended. Nothing else makes an identity."""
+        roster = cls(terms.claim, buckets)
+        if last:
+            roster.serial, roster.roll = last.serial, last.roll + 1
+            roster.generation, roster.earlier = last.generation, last.outcomes
+        if terms.is_requeued:
+            roster.opened = jobs_opened(roster.earlier, terms.claim)
+        return roster
+
+    @property
+    def code(self) -> int:
+        return exit_code(self.result, self.failure)
+
     @property
     def spares(self) -> list[str]:
-        seated = {seat.agent for seat in self.seats}
-        return [agent for agent in self.present if agent not in seated]
+        others = {*self.waiting, *(seat.agent for seat in self.seats)}
+        return [agent for agent in self.present if agent not in others]
 
     @property
     def outcomes(self) -> list[Outcome]:
         """Of the launches that have ended, which may include this one."""
-        own = [Outcome(self.identity, self.launch, self.shape, self.code, self.is_held)]
-        return (self.earlier + own * (self.phase == ENDED))[-_OUTCOMES_KEPT:]
+        if self.phase != ENDED:
+            return self.earlier
+        commands = self.commands if {*self.commands.values()} - {self.claim.command} else {}
+        end = self.result, self.failure, self.opened, self.returned
+        own = Outcome(self.identity, self.claim, commands, *end)
+        return [*self.earlier, own][-_OUTCOMES_KEPT:]
 
-    def successor(self, terms: Terms, buckets: int) -> "Roster":
-        """The first roster of the next launch, once this one has ended."""
-        return Roster(
-            terms.shape,
-            buckets,
-            terms.launch,
-            serial=self.serial,
-            roll=self.roll + 1,
-            generation=self.generation,
-            earlier=self.outcomes,
-        )
-
-    def is_of(self, agent: Terms | Report) -> bool:
+    def admits(self, agent: str, claim: Claim) -> bool:
         """Agents of other launches answer roll calls too, while they wait for this one's end."""
-        return (agent.shape, agent.launch) == (self.shape, self.launch)
+        host = host_of(agent)
+        if claim[:2] != self.claim[:2]:
+            return False
+        if host in self.commands:
+            return claim.command == self.commands[host]
+        if claim.command == self.claim.command or claim.command in self.commands.values():
+            return True
+        may_be_late = any(it.closes(claim) and it.may_lack(host) for it in self.earlier)
+        return bool(claim.launch) and claim[3:] == self.claim[3:] and not may_be_late
+
+    def end_for(self, agent: str, claim: Claim, identity: str) -> Outcome | None:
+        """That of an agent's launch, if it has ended. `identity` is of the one that it entered."""
+        outcomes = self.outcomes
+        for it in reversed(outcomes):
+            is_named = it.closes(claim) and it.has_run(claim.command)
+            if is_named or it.identity == identity or agent in it.returned:
+                return it
+        is_in_use = self.phase != ENDED and claim[:2] == self.claim[:2]
+        namesakes = [it for it in outcomes if it.closes(claim) and not is_in_use]
+        return next((it for it in namesakes[-1:] if it.may_lack(host_of(agent))), None)
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)

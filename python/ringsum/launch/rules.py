@@ -3,6 +3,8 @@
 A generation gives seats to some agents, and the rest are spares. While a ring goes on, a seat
 that falls free goes to a spare. Otherwise the generation is stopped, and once all its workers have
 ended or their agents are silent, another starts on the hosts that are left.
+
+The rules go by the `reasons` that agents state. A worker's code is only passed on, as a failure's.
 """
 
 import copy
@@ -13,6 +15,8 @@ from typing import NamedTuple
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import by_number, some_of
 from ringsum.launch.crew import by_blame
+from ringsum.launch.identity import Claim
+from ringsum.launch.reasons import Cause, Fate, Result, is_past_a_job
 from ringsum.launch.roster import (
     CHANGING,
     CLOSING,
@@ -34,6 +38,7 @@ GIVES_UP_AFTER_SECONDS = 1800.0
 """Of waiting for enough hosts, or for the store."""
 SIGNAL_SPREADS_SECONDS = 3.0
 _FAILED = 1
+_UNHEARD = Report(Claim(), 0)
 
 
 class Sight(NamedTuple):
@@ -69,8 +74,12 @@ class _Decision:
         roster, epoch = self.roster, self.roster.epoch
         is_answered = self._take_answers()
         if roster.epoch == epoch and self.present and self.present <= self.reports.keys():
-            own = [report for agent in self.present if roster.is_of(report := self.reports[agent])]
-            if roster.is_of(self.terms):
+            own = [self.reports[agent] for agent in self.present.difference(roster.waiting)]
+            is_its_own = any(report.claim == self.terms.claim for report in own)
+            if own and self._is_abandoned(own):
+                roster.identity = "abandoned"  # These have run nothing, so its end is not theirs.
+                return self._next_launch()
+            if is_its_own:
                 self._go_on(own, is_answered)
             elif not own or self._blocks_a_whole_launch():
                 return self._next_launch()
@@ -79,12 +88,9 @@ class _Decision:
         return roster
 
     def _go_on(self, own: list[Report], is_answered: bool) -> None:
-        if not own:
-            return
         roster, self.wanted = self.roster, max(report.hosts for report in own)
-        if self._is_abandoned(own):
-            self._begin_afresh()
-        elif roster.phase == GATHERING:
+        self._keep_statements()
+        if roster.phase == GATHERING:
             self._gather(is_answered)
         elif roster.phase == RUNNING:
             self._run()
@@ -102,13 +108,22 @@ class _Decision:
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
         seated = {seat.agent for seat in roster.seats}
-        gone = {agent for agent, report in self.reports.items() if report.is_leaving} - seated
+        gone = {agent for agent, report in self.reports.items() if report.leaves} - seated
         if answered - gone - self.present:
             roster.epoch += 1
         self.present = (self.present | answered) - gone
         roster.present = sorted(self.present, key=_in_order)
-        roster.draining = [agent for agent in roster.draining if agent in self.present]
+        self._admit()
         return self.present <= answered
+
+    def _admit(self) -> None:
+        roster = self.roster
+        roster.commands, roster.waiting = dict(roster.commands), []
+        for agent in filter(self.reports.__contains__, roster.present):
+            if not roster.admits(agent, claim := self.reports[agent].claim):
+                roster.waiting.append(agent)
+            elif roster.phase in (GATHERING, RUNNING):
+                roster.commands[host_of(agent)] = claim.command
 
     def _needs_a_roll_call(self, *, has_changed: bool) -> bool:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""
@@ -116,6 +131,8 @@ class _Decision:
         if has_changed:
             roster.idle_rolls = 0
             return roster.phase != RUNNING or bool(roster.spares)
+        if any(self.reports[agent].first_roll == roster.roll for agent in roster.waiting):
+            return True  # It is refused only by a launch that is shown to be alive.
         if self.sight.since_roll < patience(self.terms, roster) / 2:
             return False
         working = [at for at, seat in enumerate(roster.seats) if not self._has_ended(seat)]
@@ -134,10 +151,12 @@ class _Decision:
         return True
 
     def _are_stepping(self, seats: Iterable[int]) -> bool:
-        members, each = self.sight.stepping(), range(self.terms.per_host)
-        return members is None or members >= {
-            f"w{at * len(each) + n}" for at in seats for n in each
-        }
+        members = self.sight.stepping()
+        return members is None or members >= self._workers(seats)
+
+    def _workers(self, seats: Iterable[int]) -> set[str]:
+        each = range(self.terms.per_host)
+        return {f"w{at * len(each) + n}" for at in seats for n in each}
 
     def _is_abandoned(self, own: list[Report]) -> bool:
         """All of the last launch were killed, and these agents have come since."""
@@ -150,11 +169,11 @@ class _Decision:
 
     def _blocks_a_whole_launch(self) -> bool:
         """Too few hosts hold the job's name, and this agent's launch has enough to run."""
-        terms, reports = self.terms, [self.reports[agent] for agent in self.present]
-        waiting = sum((it.shape, it.launch) == (terms.shape, terms.launch) for it in reports)
+        terms, claims = self.terms, [self.reports[agent].claim for agent in self.roster.waiting]
+        compared = slice(2 if terms.claim.launch else 3)
+        waiting = sum(claim[compared] == terms.claim[compared] for claim in claims)
         return (
-            not self.roster.is_of(terms)
-            and self.roster.phase == GATHERING
+            self.roster.phase == GATHERING
             and self.sight.since_epoch > patience(terms, self.roster)
             and len(self._fit(self.present)) < self._least_hosts(terms.hosts)
             and terms.min_hosts <= waiting
@@ -162,9 +181,9 @@ class _Decision:
 
     def _report(self, seat: Seat) -> Report:
         """What is known of a seat's workers. Its agent may not have seen its ticket yet."""
-        report = self.reports.get(seat.agent, Report("", 0))
+        report = self.reports.get(seat.agent, _UNHEARD)
         is_current = report.ticket == seat.ticket
-        return report if is_current else Report("", 0, is_leaving=report.is_leaving)
+        return report if is_current else _UNHEARD._replace(leaves=report.leaves)
 
     def _is_silent(self, seat: Seat) -> bool:
         return (
@@ -175,33 +194,63 @@ class _Decision:
         return seat.agent not in self.present or self._report(seat).is_done
 
     def _fit(self, agents: Iterable[str]) -> list[str]:
-        return [
-            agent
-            for agent in agents
-            if self.roster.is_of(report := self.reports[agent])
-            and not (report.is_leaving or report.has_given_up or agent in self.roster.draining)
-        ]
+        barred = {*self.roster.waiting, *self.roster.draining}
+        reports = ((agent, self.reports[agent]) for agent in agents if agent not in barred)
+        return [agent for agent, report in reports if not (report.leaves or report.has_given_up)]
+
+    # ---- What has been stated
+
+    def _keep_statements(self) -> None:
+        """The roster keeps them, since their agents may die or lose their seats."""
+        roster = self.roster
+        reports = [self._report(seat) for seat in roster.seats]
+        roster.is_whole |= any(report.is_whole for report in reports)
+        if any(report.has_formed for report in reports):
+            roster.last_formed = roster.generation
+        if roster.opened is not None:
+            roster.opened = max([roster.opened, *(report.opened for report in reports)])
+        if (stage := max((report.stage for report in reports), default=0)) > roster.stage:
+            roster.stage, roster.seats = stage, [*map(self._at_a_new_stage, roster.seats)]
+            if roster.has_a_result:  # That script had ended early.
+                roster.has_a_result = False
+                self._enter(RUNNING)
+        roster.has_paused |= any(report.is_paused for report in reports)
+        asked = {report.pause for report in reports}
+        if Cause.ORDER in asked:
+            roster.pause = Cause.ORDER
+        elif Cause.SCRIPT in asked and not roster.pause:  # Its own handler of a signal may ask.
+            roster.pause = Cause.SIGNAL if self._are_any_signalled() else Cause.SCRIPT
+
+    def _at_a_new_stage(self, seat: Seat) -> Seat:
+        return seat._replace(was_absent=seat.agent not in self.present, is_unfinished=False)
+
+    def _are_any_signalled(self) -> bool:
+        return any(seat.is_relieved or self._report(seat).leaves for seat in self.roster.seats)
+
+    def _has_begun_the_end(self, seat: Seat) -> bool:
+        """Whether a script here may have begun what follows its `Job`, such as an export."""
+        is_unknown = self._is_silent(seat) and not seat.was_absent
+        is_stated = seat.is_unfinished or self._has_finishers(self._report(seat))
+        return is_past_a_job(self.roster.stage) and (is_stated or is_unknown)
+
+    def _has_finishers(self, report: Report) -> bool:
+        return report.has_finishers and report.stage == self.roster.stage
 
     # ---- Between generations
-
-    def _begin_afresh(self) -> None:
-        roster = self.roster
-        roster.restart_count = roster.failures = roster.size = 0
-        roster.seats, roster.is_whole, roster.last_formed = [], False, -1
-        self._enter(GATHERING, "no agent of the last launch is left, so this is a new one")
 
     def _next_launch(self) -> Roster:
         """This agent's launch takes over. One that had yet to start waits for its turn."""
         if self.roster.size:
-            self.roster.phase, self.roster.code = ENDED, LOST
-        roster = self.roster.successor(self.terms, self.roster.buckets)
+            self.roster.phase, self.roster.result = ENDED, Result.INTERRUPTED
+        roster = Roster.first(self.terms, self.roster.buckets, self.roster)
         roster.tell("too few agents of the last launch are left, so this is a new one")
         return roster
 
     def _least_hosts(self, wanted: int) -> int:
         """Hosts that come after their job's end must not run it again."""
         roster = self.roster
-        has_succeeded = any(it.shape == roster.shape and not it.code for it in roster.earlier[-1:])
+        ends = [it.result for it in roster.earlier if it.has_run(roster.claim.command)]
+        has_succeeded = ends[-1:] == [Result.SUCCEEDED]
         return max(self.terms.min_hosts, (wanted // 2 + 1) * (has_succeeded and not roster.size))
 
     def _gather(self, is_answered: bool) -> None:
@@ -210,12 +259,12 @@ class _Decision:
         if is_answered and (len(fit) >= self.wanted or (len(fit) >= least and has_waited)):
             self._start(fit)
         elif self.sight.since_epoch > self.terms.wait + GIVES_UP_AFTER_SECONDS:
-            self._end(_FAILED, f"it needs {least} hosts, and has had only {len(fit)} for too long")
+            self._fail(_FAILED, f"it needs {least} hosts, and has had only {len(fit)} for too long")
 
     def _start(self, fit: list[str]) -> None:
         """Hosts keep their ranks if they can, since they may have cached their data."""
         roster, size = self.roster, min(self.wanted, len(fit))
-        roster.benched = [agent for agent in roster.benched if agent in fit]
+        roster.benched = [agent for agent in dict.fromkeys(roster.benched) if agent in fit]
         agents = set(fit).difference(roster.benched)
         chosen = [seat.agent if seat.agent in agents else "" for seat in roster.seats]
         spares = sorted(agents - {*chosen}, key=_in_order) + roster.benched
@@ -224,6 +273,8 @@ class _Decision:
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
         roster.generation, roster.size, roster.started_at = roster.generation + 1, size, time.time()
         roster.master, roster.has_a_result = self.reports[chosen[0]].address, False
+        roster.stage, roster.pause, roster.idle = 0, Cause.NONE, []
+        roster.has_paused = roster.is_signalled = False
         spares = self._fit(roster.spares)
         line = f"generation {roster.generation} starts on {size} of {self.wanted} hosts"
         if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
@@ -235,25 +286,23 @@ class _Decision:
     def _run(self) -> None:
         roster = self.roster
         seats = {seat: self._report(seat) for seat in roster.seats if seat.agent}
-        roster.is_whole |= any(report.is_whole for report in seats.values())
-        if any(report.has_formed for report in seats.values()):
-            roster.last_formed = roster.generation
         is_live = any(r.is_in_a_ring and s.agent in self.present for s, r in seats.items())
-        leaving = [seat.agent for seat, report in seats.items() if report.is_leaving]
-        staying = {seat: report for seat, report in seats.items() if not report.is_leaving}
-        failed = [report for report in staying.values() if report.code or report.is_lost]
-        succeeded = [report for report in staying.values() if report.is_done and not report.code]
-        is_past_its_job = all(report.has_finished for report in seats.values())
+        leaving = [seat.agent for seat, report in seats.items() if report.leaves]
+        staying = [report for report in seats.values() if not report.leaves]
+        failed = [report for report in staying if report.failure or report.is_lost]
+        succeeded = [report for report in staying if report.fate == Fate.FINISHED]
         is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
+        is_short |= any(report.fate == Fate.STOPPED for report in staying)
+        is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
+        # Past a `Job` nobody needs the others, which may be exporting.
+        can_spare = is_live and (is_past_a_job(roster.stage) or self._has_enough())
 
-        if any(map(_has_the_result, seats.values())):
+        if any(r.fate == Fate.FINISHED and self._has_finishers(r) for r in seats.values()):
             roster.has_a_result = True
             self._enter(CLOSING)
-        elif leaving and is_past_its_job and is_live:
-            pass  # The others may be exporting, and `_conclude` must see this seat's report.
-        elif leaving and (roster.is_whole or not is_live or not self._has_enough()):
+        elif leaving and (roster.is_whole or is_warned or not can_spare):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
-        elif any(report.is_paused for report in seats.values()):
+        elif roster.has_paused:
             self._enter(PAUSING)
         elif any(roster.is_whole or report.is_lost for report in failed):
             self._enter(FAILING)
@@ -293,15 +342,7 @@ class _Decision:
         spares = sorted(self._fit(roster.spares), key=lambda agent: agent in roster.benched)
         seats = roster.seats + [Seat()] * min(len(spares), self.wanted - len(roster.seats))
         for at, seat in enumerate(seats):
-            report, host = self._report(seat), host_of(seat.agent)
-            if report.is_leaving and self._has_ended(seat):
-                seat = Seat(last_host=host, stands_in=seat.stands_in or self._is_silent(seat))
-                roster.tell(f"{host} has left")
-            elif report.is_done and report.code:
-                seat = Seat(owed=report.code, last_host=host, stands_in=seat.stands_in)
-                roster.tell(f"the workers of {host} have failed for good, with code {report.code}")
-            elif self._is_silent(seat) and spares and not self._are_stepping([at]):
-                seat = Seat(owed=_FAILED, last_host=host, stands_in=True)
+            seat = self._vacated(at, seat, has_a_spare=bool(spares))
             if spares and not seat.agent:
                 spares.remove(spare := min(spares, key=lambda it: host_of(it) != seat.last_host))
                 count = max(seat.restart_count, roster.restart_count) + 1
@@ -311,58 +352,115 @@ class _Decision:
                 )
                 roster.tell(f"{host_of(spare)} {place}")
             seats[at] = seat
+        self._relieve(seats, len({*spares} - {*roster.benched}))
         if seats != roster.seats:
             roster.seats, roster.idle_rolls = seats, 0
+
+    def _vacated(self, at: int, seat: Seat, *, has_a_spare: bool) -> Seat:
+        roster, report, host = self.roster, self._report(seat), host_of(seat.agent)
+        is_silent, is_unfinished = self._is_silent(seat), self._has_begun_the_end(seat)
+        stands_in = seat.stands_in or is_silent
+        free = Seat(last_host=host, stands_in=stands_in, is_unfinished=is_unfinished)
+        if (report.leaves or seat.is_relieved) and self._has_ended(seat):
+            roster.is_signalled |= is_silent
+            roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
+            return free._replace(owed=_FAILED * (report.is_cut_short or not report.leaves))
+        if report.fate == Fate.FAILED:
+            roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
+            return free._replace(owed=report.failure)
+        if is_silent and has_a_spare and not self._are_stepping([at]):
+            return free._replace(owed=_FAILED)
+        return seat
+
+    def _relieve(self, seats: list[Seat], spares: int) -> None:
+        """Hosts with a worker that does no work give way to so many spares with no such record."""
+        roster = self.roster
+        if (members := self.sight.stepping()) is not None:
+            workers = self._workers(range(len(seats)))
+            # A script may name its workers itself.
+            roster.idle = sorted(workers - members) if members and members <= workers else []
+        ailing = [at for at, seat in enumerate(seats) if self._report(seat).is_ailing]
+        # One at a time, or their leaving could stop the ring.
+        is_due = not (is_past_a_job(roster.stage) or any(seat.is_relieved for seat in seats))
+        for at in ailing[:1] if spares and is_due else ():
+            seats[at] = seats[at]._replace(is_relieved=True)
+            roster.benched = [*roster.benched, seats[at].agent]
+            roster.tell(f"a worker of {host_of(seats[at].agent)} does no work, and a spare is free")
 
     # ---- When all its workers have ended
 
     def _conclude(self) -> None:
         roster = self.roster
         reports = [self._report(seat) for seat in roster.seats]
-        is_signalled = any(report.is_leaving for report in reports)
-        finishers = [report.code for report in reports if _has_the_result(report)]
-        # What a script does after its `Job`, such as an export, must then be done again.
-        is_cut_short = any(
-            report.has_finished and (self._is_silent(seat) or (report.is_leaving and report.code))
-            for seat, report in zip(roster.seats, reports, strict=True)
-        )
-        if any(finishers) or (finishers and not is_cut_short):
-            self._end(_worst(finishers), "a worker failed after the last checkpoint")
-        elif roster.phase == CLOSING and not is_cut_short:
+        causes = {report.leaves for report in reports} - {Cause.NONE}
+        is_past = is_past_a_job(roster.stage)
+        if is_past and (failure := _worst(map(self._failure_past_the_job, roster.seats))):
+            self._fail(failure, "a worker failed after the last checkpoint")
+        elif is_past and self._has_run_to_its_end():
+            self._end(Result.SUCCEEDED)
+        elif roster.phase == CLOSING and not is_past and not causes:
             codes = {seat: self._final_code(seat) for seat in roster.seats}
             hosts = some_of(host_of(s.agent) or s.last_host for s, code in codes.items() if code)
-            self._end(_worst(codes.values()), f"the workers of {hosts} did not finish")
+            if failure := _worst(codes.values()):
+                self._fail(failure, f"the workers of {hosts} did not finish")
+            else:
+                self._end(Result.SUCCEEDED)
         elif self.sight.since_epoch < SIGNAL_SPREADS_SECONDS and roster.phase != FAILING:
             pass  # Spares may yet be signalled too.
-        elif any(r.is_held for r in reports) or (roster.phase == PAUSING and not is_signalled):
-            roster.is_held = True
-            self._end(LOST, "it has saved and paused")
-        elif any(report.heeds_a_warning for report in reports):
-            self._end(LOST, "its workers have quit on a warning")
-        elif is_cut_short and not self._has_enough():
-            self._end(LOST, "a script was cut off after its Job, and too few hosts are left")
-        else:
-            self._start_again(reports, is_signalled)
+        elif roster.has_paused and self._is_held():
+            self._end(Result.HELD, "it has saved and paused")
+        elif Cause.WARNING in causes:
+            self._end(Result.INTERRUPTED, "its workers have quit on a warning")
+        elif self._may_start_again(reports):
+            self._start_again(reports, causes)
+
+    def _failure_past_the_job(self, seat: Seat) -> int:
+        """The `Job` has made up for the workers that it lost on the way, but not for these."""
+        report = self._report(seat)
+        if self._has_finishers(report):
+            return report.failure
+        return seat.owed if seat.is_unfinished and not seat.agent else 0
+
+    def _has_run_to_its_end(self) -> bool:
+        """Scripts leave their export to rank 0, so that one is never excused."""
+        first, *rest = self.roster.seats
+        needed = [first, *filter(self._has_begun_the_end, rest)]
+        return all(self._report(seat).fate == Fate.FINISHED for seat in needed)
 
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)
         owed = 0 if report.has_formed else seat.owed
-        return _FAILED if self._is_silent(seat) else report.code or owed
+        return _FAILED if self._is_silent(seat) else report.failure or owed
 
-    def _start_again(self, reports: list[Report], is_signalled: bool) -> None:
+    def _is_held(self) -> bool:
+        """Only a pause that the agents' own signals have caused ends by itself."""
+        roster = self.roster
+        is_signalled = roster.pause == Cause.SIGNAL if roster.pause else roster.is_signalled
+        is_signalled |= self._are_any_signalled() or roster.phase != PAUSING
+        return roster.pause == Cause.ORDER or not is_signalled
+
+    def _may_start_again(self, reports: list[Report]) -> bool:
+        """Counts a failure of the generation, and ends the launch if it is one too many."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
-        code = _worst(report.code for report in reports) or _FAILED
+        code = _worst(report.failure for report in reports) or _FAILED
+        is_signalled = self._are_any_signalled()
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
-        # A `Job` that is told of a restart expects its folder, which its first run has made.
-        roster.restart_count += any(r.has_formed or (r.code and has_failed) for r in reports)
+        roster.restart_count += any(r.has_formed or (r.failure and has_failed) for r in reports)
         if time.time() - roster.started_at > FORGIVES_AFTER_SECONDS:
             roster.failures, roster.suspects = 0, []
-        if has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
+        if is_past_a_job(roster.stage):
+            if not (is_signalled or has_lost_a_host):
+                roster.reruns += 1
+                roster.benched = [*roster.benched, roster.seats[0].agent]
+            if roster.reruns > terms.restarts + 1:
+                self._fail(code, "its Job has ended, but rank 0 never came to the script's end")
+        elif has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]
             why = f"it lost a worker on {_hosts(blamed)}" if blamed else "it lost a worker"
             if code == BROKEN or roster.failures >= terms.restarts:
-                return self._end(code, f"{why}, after {roster.failures} restarts")
+                self._fail(code, f"{why}, after {roster.failures} restarts")
+                return False
             roster.failures += 1
             roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")
             twice, roster.suspects = {*blamed} & {*roster.suspects}, blamed
@@ -370,39 +468,56 @@ class _Decision:
                 # The next host that is sick needs two tries too.
                 roster.benched, roster.failures = [*roster.benched, *twice], roster.failures - 1
                 roster.tell(f"{_hosts(twice)} failed twice, and spares take over")
+        return roster.phase != ENDED
+
+    def _start_again(self, reports: list[Report], causes: Set[Cause]) -> None:
+        roster, least, fit = self.roster, self.terms.min_hosts, self._fit(self.roster.present)
         if self._has_enough():
             self._start(fit)
-        elif is_signalled:
-            self._end(LOST, f"{len(fit)} hosts would be left, and it needs {terms.min_hosts}")
-        elif any(report.has_given_up for report in reports):
-            self._end(code, "the workers of too many hosts have used up their restarts")
+        elif causes:
+            # A requeue would put a drained host back to work.
+            result = Result.HELD if causes == {Cause.ORDER} else Result.INTERRUPTED
+            self._end(result, f"{len(fit)} hosts would be left, and it needs {least}")
+        elif any(report.has_given_up and report.failure for report in reports):
+            failure = _worst(report.failure for report in reports)
+            self._fail(failure, "the workers of too many hosts have used up their restarts")
+        elif is_past_a_job(roster.stage):
+            why = "a script was cut off after its Job, and too few hosts are left"
+            self._end(Result.INTERRUPTED, why)
         else:
             roster.seats, roster.roll_of_the_stop = [], roster.roll
-            self._enter(GATHERING, f"{len(fit)} hosts are left, and it needs {terms.min_hosts}")
-        return None
+            self._enter(GATHERING, f"{len(fit)} hosts are left, and it needs {least}")
 
     def _culprits(self, reports: list[Report]) -> Set[int]:
         """Workers also fail when they have waited too long for one that hangs in its start."""
-        failed = {at for at, report in enumerate(reports) if report.code not in (0, LOST)}
+        failed = {at for at, report in enumerate(reports) if report.failure not in (0, LOST)}
         absent = {at for at, report in enumerate(reports) if not report.has_joined}
         if failed and not failed & absent and 0 < len(absent) <= len(reports) / 2:
             return absent
         return failed or self.sight.lost()
 
-    def _end(self, code: int, why: str) -> None:
-        self.roster.code = code
-        words = {0: "has succeeded", LOST: f"has stopped, and the same command resumes it: {why}"}
-        self._enter(ENDED, "the job " + words.get(code, f"has failed with code {code}: {why}"))
+    def _fail(self, failure: int, why: str) -> None:
+        self.roster.failure = failure
+        self._end(Result.FAILED, why)
+
+    def _end(self, result: Result, why: str = "") -> None:
+        roster = self.roster
+        roster.result = result
+        final = {
+            Result.SUCCEEDED: "has succeeded",
+            Result.FAILED: f"has failed with code {roster.failure}: {why}",
+        }
+        if result in final:
+            gone = [seat for seat in roster.seats if seat.agent not in self.present]
+            hosts = {host_of(seat.agent) or seat.last_host for seat in gone}
+            roster.returned = [agent for agent in roster.spares if host_of(agent) in hosts]
+        words = final.get(result, f"has stopped, and the same command resumes it: {why}")
+        self._enter(ENDED, f"the job {words}")
 
     def _enter(self, phase: str, line: str = "") -> None:
         self.roster.phase, self.roster.epoch = phase, self.roster.epoch + 1
         if line:
             self.roster.tell(line)
-
-
-def _has_the_result(report: Report) -> bool:
-    """Until a script has ended, it may go on to another `Job`."""
-    return report.has_finished and report.is_done and not (report.is_leaving and report.code)
 
 
 def _worst(codes: Iterable[int]) -> int:

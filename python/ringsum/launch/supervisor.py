@@ -30,7 +30,7 @@ _GRACE_SECONDS = 3.0
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LOOK_EVERY_SECONDS = 0.02
-_LONGEST_LINE_BYTES = 1 << 20
+_LONGEST_LINE_BYTES = _LARGEST_PIPE_BYTES = 1 << 20
 
 
 class Child:
@@ -46,6 +46,7 @@ class Child:
         """The kernel kills the group when this descriptor closes, even if the janitor is dead."""
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
+        self.outlets: list[int] = []
         self._reports = reports
         self._is_stopping = False
 
@@ -57,6 +58,7 @@ class Child:
     def ask_to_stop(self) -> None:
         """Sends SIGTERM. From now on the run lasts as long as any of its processes."""
         self._is_stopping = True
+        self.keep_outputs_open()
         members = {*self._members()}
         savers = {pid for pid in members if _handles(pid, signal.SIGTERM)}.union(self._joined())
         # As `tee`, which must outlive a script that prints while it saves. It ends with its input.
@@ -66,9 +68,24 @@ class Child:
         else:
             self.signal(signal.SIGTERM)
 
-    def warn(self, number: int) -> None:
-        """Goes to those that have joined the job, or before then to all, if they handle it."""
-        _send(number, [pid for pid in self._joined() or self._members() if _handles(pid, number)])
+    def keep_outputs_open(self) -> None:
+        """A signal may kill whatever reads the script's output, and `print` would fail its save.
+
+        Nothing is read here, since that would take lines from a reader that lives on.
+        """
+        for output in (Path(f"/proc/{pid}/fd/{at}") for pid in self._joined() for at in (1, 2)):
+            with suppress(OSError):
+                if output.is_fifo():
+                    self.outlets.append(outlet := os.open(output, os.O_RDONLY | os.O_NONBLOCK))
+                    fcntl.fcntl(outlet, fcntl.F_SETPIPE_SZ, _LARGEST_PIPE_BYTES)
+
+    def warn(self, number: int) -> bool:
+        _send(number, handlers := self.handlers_of(number))
+        return bool(handlers)
+
+    def handlers_of(self, number: int) -> list[int]:
+        """Among those that have joined the job, or before then among all."""
+        return [pid for pid in self._joined() or self._members() if _handles(pid, number)]
 
     def watch_a_survivor(self) -> int | None:
         """Once the command has ended: a descriptor for the end of a process that prolongs it."""
@@ -267,7 +284,8 @@ class Supervisor:
             return
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
-        os.close(child.lifeline)
+        for descriptor in (child.lifeline, *child.outlets):
+            os.close(descriptor)
         self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)

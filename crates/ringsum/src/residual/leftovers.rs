@@ -43,6 +43,11 @@ pub fn remove_those_of_other_jobs(config: &Config) {
     let ours = format!("{}.", escape(&config.job));
     let is_ours = |stem: &str| stem.strip_prefix(&ours).is_some_and(|name| !name.contains('.'));
     sweep(new_runtime(), config, is_ours, |job, _| job != config.job);
+    // `ringsum run` gives each launch a folder of its own, in the same memory as the usual one.
+    if std::env::var_os("_RINGSUM_TIDIES").is_some_and(|value| value == "1") {
+        let usual = Config { state_dir: None, ..config.clone() };
+        sweep(new_runtime(), &usual, is_ours, |job, _| job != config.job);
+    }
 }
 
 /// After joining, so that the job's workers on this machine have first announced their own losses.

@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 from dataclasses import replace
 from typing import Annotated
 
@@ -10,11 +11,14 @@ import typer
 from ringsum.core.errors import Error
 from ringsum.core.names import some_of
 from ringsum.launch.board import Board, default_job
-from ringsum.launch.roster import ENDED, Roster, host_of
+from ringsum.launch.roster import ENDED, RUNNING, Roster, host_of
 from ringsum.tools.cli import local_jobs, options
 
 _LOOK_EVERY_SECONDS = 0.5
 _HELD = 76
+_ANSWER_SECONDS = 3.0
+_SECONDS_A_WRITE = 5.0
+"""Nothing compacts etcd, and this command may be run in a loop for weeks."""
 
 Result = Annotated[
     bool,
@@ -33,20 +37,23 @@ def hosts(
 
     Once the job has ended, the exit code is the job's.
     """
-    roster = _roster(board := _find(coordinator, job))
+    roster = _roster(board := find_board(coordinator, job))
+    silent = _call_the_roll(board, roster)
     typer.echo(f"job {board.job}: {roster.phase}, in generation {max(0, roster.generation)}")
     for at, seat in enumerate(roster.seats):
-        remark = " (silent)" if seat.agent and seat.agent not in roster.present else ""
-        typer.echo(f"{at:>7}  {host_of(seat.agent) or '(free)'}{remark}")
+        is_silent = seat.agent in silent or (seat.agent and seat.agent not in roster.present)
+        typer.echo(f"{at:>7}  {host_of(seat.agent) or '(free)'}{' (silent)' if is_silent else ''}")
     for agent in roster.spares:
-        typer.echo(f"  spare  {host_of(agent)}")
+        typer.echo(f"  spare  {host_of(agent)}{' (silent)' if agent in silent else ''}")
+    for agent in roster.waiting:
+        typer.echo(f"  waits  {host_of(agent)}, for another launch")
     for _, line in roster.news:
         typer.echo(line)
-    launch = os.environ.get("RINGSUM_LAUNCH", roster.launch)
+    launch = os.environ.get("RINGSUM_LAUNCH", roster.claim.launch)
     if not result:
         raise typer.Exit(roster.code)
-    ends = [outcome for outcome in roster.outcomes if outcome.launch == launch]
-    if not ends or (roster.launch == launch and roster.phase != ENDED):
+    ends = [outcome for outcome in roster.outcomes if outcome.claim.launch == launch]
+    if not ends or (roster.claim.launch == launch and roster.phase != ENDED):
         raise Error(f"job {board.job} has no result: its agents still run, died or never started")
     raise typer.Exit(_HELD if ends[-1].is_held else ends[-1].code)
 
@@ -61,14 +68,14 @@ def drain(
     Its workers get SIGTERM, and a spare takes its place. In lockstep all workers get SIGTERM, and
     the job starts again without that host. If too few hosts would be left, the job pauses.
     """
-    board, agents = _find(coordinator, job), list[str]()
+    board, agents = find_board(coordinator, job), list[str]()
     while not agents:
         if (roster := _roster(board)).phase == ENDED:
             raise Error(f"job {board.job} is not running: {roster.news[-1][1]}")
         if not (found := [agent for agent in roster.present if host_of(agent) == host]):
             known = some_of(map(host_of, roster.present))
             raise Error(f"job {board.job} has no host {host}. Its hosts are {known}")
-        # Nothing else calls the roll for a spare that has died.
+        # It may be a spare that has died.
         asked = replace(roster, draining=roster.draining + found, roll=roster.roll + 1)
         agents = found if board.replace(asked) else []
     while (roster := _roster(board)).phase != ENDED and {*agents} & {*roster.present}:
@@ -79,8 +86,29 @@ def drain(
     typer.echo(roster.news[-1][1] if roster.phase == ENDED else f"{host} has left job {board.job}")
 
 
-def _find(coordinator: str | None, job: str | None) -> Board:
-    if env := local_jobs.find(coordinator, job):
+def _call_the_roll(board: Board, roster: Roster) -> set[str]:
+    """Returns the agents that do not answer. A healthy job would not notice a spare's death."""
+    if roster.phase != RUNNING or not roster.spares:
+        return set()
+
+    def silent() -> set[str]:
+        answers = board.reports(roster).items()
+        return {*roster.present} - {agent for agent, it in answers if it.roll >= roster.roll}
+
+    with suppress(ConnectionError):
+        is_due = abs(time.time() - roster.listed_at) > _SECONDS_A_WRITE * len(roster.present)
+        asked = replace(roster, roll=roster.roll + 1, listed_at=time.time())
+        if is_due and not silent() and board.replace(asked):
+            roster = asked
+        deadline = time.monotonic() + _ANSWER_SECONDS + len(roster.present) / 50
+        while silent() and time.monotonic() < deadline:
+            time.sleep(_LOOK_EVERY_SECONDS)
+        return silent()
+    return set()
+
+
+def find_board(coordinator: str | None, job: str | None) -> Board:
+    if env := local_jobs.find(coordinator, job, of_workers=False):
         return Board(*(env[key] for key in local_jobs.VARIABLES))
     return Board(coordinator or "", job or default_job())
 

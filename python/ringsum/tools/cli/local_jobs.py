@@ -5,12 +5,14 @@ and which goes when it does.
 """
 
 import json
+import os
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
 import typer
 
+from ringsum.core.reporting import JOB
 from ringsum.launch import scratch
 
 _FILE = "job.json"
@@ -23,20 +25,28 @@ def publish(folder: Path, env: Mapping[str, str]) -> None:
 
 def running() -> list[dict[str, str]]:
     """The variables of each of this user's jobs. Several agents here may be of one job."""
-    texts = set()
+    found: dict[str, dict[str, str]] = {}
     for folder in scratch.folders():
         with suppress(OSError):
-            texts.add((folder / _FILE).read_text())
-    return [json.loads(text) for text in texts if text]
+            if text := (folder / _FILE).read_text():
+                env = found.setdefault(text, json.loads(text))
+                env[JOB] = (folder / JOB).read_text()
+    return [*found.values()]
 
 
-def find(coordinator: str | None, job: str | None) -> dict[str, str] | None:
-    """The one job here that fits. None if there is none, but `coordinator` says where to look."""
-    local = [
-        env
-        for env in running()
-        if coordinator in (None, env["RINGSUM_COORDINATOR"]) and job in (None, env["RINGSUM_JOB"])
-    ]
+def find(
+    coordinator: str | None, job: str | None, *, of_workers: bool = True
+) -> dict[str, str] | None:
+    """The one job here that fits. None if there is none, but `coordinator` says where to look.
+
+    A script may name its ring otherwise than its launcher has, and `of_workers` asks for that name.
+    """
+    here = [env for env in running() if coordinator in (None, env["RINGSUM_COORDINATOR"])]
+    local = [env for env in here if job in (None, env["RINGSUM_JOB"], env.get(JOB))]
+    if of_workers:
+        local = [env | {"RINGSUM_JOB": env.get(JOB) or env["RINGSUM_JOB"]} for env in local]
+    if coordinator and job and not (local or os.environ.get("RINGSUM_SECRET")):
+        local = [env | {"RINGSUM_JOB": job} for env in here]
     if len(local) != 1 and coordinator is None:
         urls = ", ".join(sorted(env["RINGSUM_COORDINATOR"] for env in local))
         found = f"several jobs: {urls}" if local else "no job"

@@ -9,8 +9,10 @@ import typer
 
 from ringsum.core.errors import Error
 from ringsum.launch.board import Board
+from ringsum.launch.reasons import Cause
 from ringsum.launch.roster import RUNNING
 from ringsum.tools.cli import options
+from ringsum.tools.cli.hosts import find_board
 from ringsum.tools.cli.status import find
 from ringsum.tools.watch import Observer, State, Status
 
@@ -19,6 +21,10 @@ _LOOK_EVERY_SECONDS = 0.1
 _TIMEOUT = 1200.0
 """More than it takes a job to give up on its storage, and to say why."""
 _Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the checkpoint.")]
+
+
+class _Unanswered(Error):
+    """The job has gone without a word."""
 
 
 def save(
@@ -42,15 +48,28 @@ def pause(
 
     It returns once the checkpoint is confirmed. The job is found as by `ringsum status`.
     """
-    _order("pause", observer := find(coordinator, job), timeout)
+    observer, board = find(coordinator, job), find_board(coordinator, job)
+    try:
+        _order("pause", observer, timeout)
+    except _Unanswered:
+        # Those that were asked may have died just after the save, and the agents know of it.
+        if not _is_held(board):
+            raise
+        typer.echo(f"job '{observer.job}' has saved and paused; `ringsum checkpoints` has the step")
     # An agent that came before the others knew of the pause would end with them, and not resume.
-    board = Board(observer.coordinator, observer.job, observer.secret)
     deadline = time.monotonic() + _SECONDS_FOR_A_RESTART
     with suppress(ConnectionError):  # The store of `ringsum run -n` ends with its job.
         while (
             (roster := board.roster()) and roster.phase == RUNNING and time.monotonic() < deadline
         ):
             time.sleep(_LOOK_EVERY_SECONDS)
+
+
+def _is_held(board: Board) -> bool:
+    with suppress(ConnectionError):
+        roster = board.roster()
+        return bool(roster and roster.has_paused and roster.pause == Cause.ORDER)
+    return False
 
 
 def _order(what: str, observer: Observer, timeout: float) -> None:
@@ -66,7 +85,7 @@ def _order(what: str, observer: Observer, timeout: float) -> None:
                 raise Error(f"cannot {what} job '{job}': {text}")
             return typer.echo(f"job '{job}' {text}")
         if not (seen := observer.look()).metrics and not seen.rendezvous:
-            raise Error(
+            raise _Unanswered(
                 f"job '{job}' has stopped answering, and `ringsum checkpoints` shows what it has "
                 f"saved: {_trouble(seen)}"
             )

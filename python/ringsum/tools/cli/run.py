@@ -14,12 +14,15 @@ from typing import Annotated, Any
 import typer
 
 from ringsum import _core
-from ringsum.core.errors import SettingError
+from ringsum.core.errors import LOST, SettingError
+from ringsum.core.launchers import is_restart
 from ringsum.core.names import expand
 from ringsum.lab import Fleet, StoreKind
 from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
+from ringsum.launch.identity import Claim
 from ringsum.launch.printer import Printer
+from ringsum.launch.reasons import Fate
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
@@ -28,6 +31,8 @@ from ringsum.tools.cli import local_jobs, options
 _ECHO_SECONDS = 1.0
 """`timeout` and the like signal a process, and then its group. That is one signal."""
 _FLEET_RESTARTS = 3
+_TIDIES = "_RINGSUM_TIDIES"
+"""Has workers also remove other launchers' leftovers. From the lab, all would look dead."""
 _OF_A_FLEET = ("per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch")
 
 
@@ -119,6 +124,7 @@ def run(
         if getattr(context.get_parameter_source(name), "name", "") == "COMMANDLINE":
             goes_with = "--hosts" if workers else "-n"
             raise typer.BadParameter(f"--{name.replace('_', '-')} goes only with {goes_with}")
+    os.environ.setdefault(_TIDIES, "1")
     with closing(Printer()) as printer:
         if hosts is None:
             layout = Layout(workers or 1, processes, group or Group.REPLICA)
@@ -129,7 +135,7 @@ def run(
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
         digest = zlib.crc32(os.fsencode(shlex.join(command)))
-        shape += f" and a command whose digest is {digest:08x}"
+        slurm = (os.environ.get(key, "") for key in ("SLURM_JOB_ID", "SLURM_STEP_ID"))
         terms = Terms(
             hosts=hosts,
             min_hosts=min_hosts or (hosts + 1) // 2,
@@ -137,9 +143,9 @@ def run(
             restarts=_FLEET_RESTARTS if restarts is None else restarts,
             wait=wait,
             lost_after=lost_after,
-            shape=shape,
+            claim=Claim(shape, launch, f"{digest:08x}", *slurm),
             names=frozenset(expand(names)),
-            launch=launch,
+            is_requeued=is_restart(),
         )
         name = host or socket.gethostname()
         raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))
@@ -163,6 +169,7 @@ def _run_here(
         output=printer,
     ) as fleet:
         fleet.store.start()
+        fleet.crew.grace, fleet.crew.knows_the_past = grace, not is_restart()
 
         def stop(_: int) -> None:
             fleet.ask_to_stop(grace)
@@ -172,9 +179,12 @@ def _run_here(
         fleet.start()
         local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
-        if code and fleet.crew.has_succeeded:
-            printer("ringsum", "the job has succeeded without the workers that it lost", True)
-            code = 0
+        if fleet.crew.has_succeeded and (not heard or fleet.crew.fate == Fate.FINISHED):
+            if code:
+                printer("ringsum", "the job has succeeded without the workers that it lost", True)
+            return 0
+        if fleet.crew.is_paused:
+            return LOST
         return 128 + heard[0][0] if heard else code
 
 

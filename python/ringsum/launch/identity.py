@@ -1,0 +1,67 @@
+"""Which launch an agent is of.
+
+Agents are of one launch if they have the same name for it, options and command. Only a name lets
+hosts differ in their commands, and even then a host has one command in a launch.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from ringsum.launch.reasons import Result, exit_code
+
+
+class Claim(NamedTuple):
+    """What an agent says of its launch."""
+
+    shape: str = ""
+    """The release and the options that all agents must share, in words."""
+    launch: str = ""
+    """What the user calls it."""
+    command: str = ""
+    """A digest."""
+    allocation: str = ""
+    step: str = ""
+    """Slurm's job, which a requeue keeps, and its `srun`."""
+
+
+class Outcome(NamedTuple):
+    """How a launch has ended, for its agents that hear of that late, or come after it."""
+
+    identity: str
+    claim: Claim
+    commands: Mapping[str, str]
+    """By host, if they differed."""
+    result: Result
+    failure: int
+    opened: int | None
+    returned: Sequence[str]
+    """Agents that came as it closed, on hosts whose earlier agents had died."""
+
+    @property
+    def code(self) -> int:
+        return exit_code(self.result, self.failure)
+
+    @property
+    def is_held(self) -> bool:
+        return self.result == Result.HELD
+
+    def has_run(self, command: str) -> bool:
+        return command in (self.claim.command, *self.commands.values())
+
+    def closes(self, claim: Claim) -> bool:
+        """Whether it has that launch's name, and cannot be resumed."""
+        is_final = self.result in (Result.SUCCEEDED, Result.FAILED)
+        return is_final and bool(claim.launch) and self.claim[:2] == claim[:2]
+
+    def may_lack(self, host: str) -> bool:
+        """Whether any command of that host could be its own form of this launch's."""
+        return bool(self.commands) and host not in self.commands
+
+
+def jobs_opened(outcomes: Sequence[Outcome], claim: Claim) -> int | None:
+    """How many jobs a requeued command had begun in its allocation. None if nobody has said."""
+    own = [it for it in outcomes if claim.allocation and it.claim.allocation == claim.allocation]
+    if same := [it for it in own if it.has_run(claim.command)]:
+        return same[-1].opened
+    latest = {it.claim.command: it.result for it in own}
+    return 0 if {*latest.values()} == {Result.SUCCEEDED} else None

@@ -1,0 +1,54 @@
+"""Why things end. Whoever knows a reason states it, and the roster keeps it.
+
+Exit codes are made from these here, and the rules read none back.
+"""
+
+from enum import Enum
+
+from ringsum.core.errors import LOST
+
+
+class Fate(str, Enum):
+    """What has become of a host's workers. Their crew states it."""
+
+    WORKING = "working"
+    FINISHED = "finished"
+    """They have run to their end."""
+    STOPPED = "stopped"
+    """They have paused, or were signalled or dismissed, and are not at fault."""
+    FAILED = "failed"
+
+
+class Cause(str, Enum):
+    """Who wants a host to leave, or a job to pause."""
+
+    NONE = ""
+    ORDER = "order"
+    """`ringsum drain` or `ringsum pause`."""
+    SCRIPT = "script"
+    SIGNAL = "signal"
+    WARNING = "warning"
+    """A worker has quit on a warning of a time limit, which holds for all hosts."""
+
+
+class Result(str, Enum):
+    """Of a launch."""
+
+    NONE = ""
+    SUCCEEDED = "succeeded"
+    FAILED = "failed"
+    INTERRUPTED = "interrupted"
+    """Its scheduler should start it again."""
+    HELD = "held"
+    """It has paused on request, so no scheduler should."""
+
+
+def exit_code(result: Result, failure: int) -> int:
+    if result in (Result.INTERRUPTED, Result.HELD):
+        return LOST
+    return failure if result == Result.FAILED else 0
+
+
+def is_past_a_job(stage: int) -> bool:
+    """A script's stage is 0 at its start, 1 in its first job, 2 after that `Job`, and so on."""
+    return stage > 0 and stage % 2 == 0

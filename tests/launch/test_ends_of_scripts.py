@@ -1,0 +1,76 @@
+"""A launch succeeds only if what follows the training has run. The workers are stand-ins."""
+
+import signal
+
+import pytest
+from staged_fleet import fleet  # noqa: F401
+
+
+def end(workers):
+    for worker in workers:
+        worker.report("finished")
+        worker.exit(0)
+
+
+def test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again(fleet):
+    exporter, *_, lost = fleet.start("abcde")
+    lost.is_silent = True
+    fleet.wait(60)
+    for worker in fleet.stepping:
+        worker.report("finished")
+    exporter.agent.leave(signal.SIGTERM)
+    exporter.workers[0].exit(-signal.SIGTERM)
+    fleet.wait(6)
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert (fleet.roster.generation, fleet.training) == (1, [*"bcd"])
+
+
+@pytest.mark.parametrize(
+    ("lost", "seconds_before", "runs_again"),
+    [("a", 0, True), ("c", 0, True), ("a", 600, True), ("c", 600, False)],
+)
+def test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end(
+    fleet, lost, seconds_before, runs_again
+):
+    fleet.start("abc")
+    fleet.hosts[lost].is_silent = True
+    fleet.wait(seconds_before)
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert len(fleet.training) == 2 * runs_again
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert fleet.result() == 0
+
+
+def test_a_job_of_join_does_not_succeed_if_a_signal_cuts_off_what_follows_its_ring(fleet):
+    exporter, *_ = fleet.start("abc")
+    for worker in fleet.stepping:
+        worker.report("closed")
+    exporter.agent.leave(signal.SIGTERM)
+    exporter.workers[0].exit(-signal.SIGTERM)
+    fleet.wait(6)
+    for worker in fleet.stepping:
+        worker.exit(0)
+    fleet.wait(60)
+    assert fleet.hosts["b"].code == 1
+
+
+def test_a_scripts_own_pause_holds_though_a_host_was_once_preempted(fleet):
+    _, preempted, *_ = fleet.start("abc", "d")
+    preempted.agent.leave(signal.SIGTERM)
+    fleet.wait(2)
+    preempted.is_silent = True
+    fleet.wait(600)
+    for worker in fleet.stepping:
+        worker.report("asked")
+        worker.pause()
+    fleet.wait(60)
+    assert fleet.result() == 76
+
+
+def test_a_job_that_pauses_for_a_drain_is_not_requeued_onto_the_drained_host(fleet):
+    _, drained = fleet.start("ab")
+    drained.workers[0].ask_to_stop = lambda: [worker.pause() for worker in fleet.stepping]
+    assert (fleet.drain(drained), fleet.result()) == (0, 76)

@@ -85,6 +85,7 @@ class Trial:
             DRILL: json.dumps(orders),
             DRILL_AWAITS_A_JOB: "1",
             "RINGSUM_UNCOMPRESSED": "1",  # A resume writes residuals off, and so would differ.
+            "RINGSUM_RECORD": str(self._scratch / "record"),
             "RINGSUM_STATE_DIR": str(self._scratch / "tmp"),
             "TMPDIR": str(self._scratch / "tmp"),
             "TRITON_CACHE_DIR": str(self._scratch / "tmp/triton"),

@@ -62,6 +62,7 @@ def drill(
     if not any(found):
         shutil.rmtree(scratch)
         typer.echo("The script passed: its resume ends with the same bits as its unbroken run.")
+        typer.echo("That covers its first Job. A drill ends there, and tries no later one.")
         return
 
     is_repeatable = not any(trial.differences(resumed, trial.resumed()))

@@ -215,3 +215,14 @@ def test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher(tmp_p
         wait_for(tmp_path / "ready", launcher)
         launcher.terminate()
         assert launcher.wait(120) == 128 + signal.SIGTERM
+
+
+def test_a_helper_whose_pipe_an_orphaned_loader_holds_does_not_hold_the_launcher(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    loader = "printf pt_data_worker > /proc/$$/comm; echo; read never < pipe"
+    helper = "trap '' TERM; read line; : > ready; cat"
+    script = f"sh -c '{loader}' | sh -c \"{helper}\" & exec sleep 600"
+    with launch(tmp_path, script, "-n1", "--grace=600") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM

@@ -19,6 +19,8 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import IO
 
+import psutil
+
 from ringsum.core.errors import Error
 from ringsum.core.reporting import JOINED
 from ringsum.launch import janitor, scratch
@@ -91,10 +93,21 @@ class Child:
         """Once the command has ended: a descriptor for the end of a process that prolongs it."""
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
         is_killed = end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL)
-        for pid in self._members() if self._is_stopping else [] if is_killed else self._joined():
+        scripts = [] if is_killed else self._joined()
+        if self._is_stopping:
+            self._kill_orphaned_loaders()
+        for pid in scripts + self._members() if self._is_stopping else scripts:
             if _is_alive(pid):
                 return _watch(pid)
         return None
+
+    def _kill_orphaned_loaders(self) -> None:
+        """They keep their script's pipes open, for whose closing its other children may wait."""
+        names = self._names()
+        for pid in (pid for pid, name in names.items() if name == _LOADER):
+            with suppress(psutil.Error):
+                if (loader := psutil.Process(pid)).ppid() not in names:
+                    loader.kill()
 
     def _joined(self) -> list[int]:
         folder = self._reports / f"{JOINED}{self.popen.pid}"

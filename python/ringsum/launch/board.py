@@ -11,7 +11,7 @@ from typing import Any
 from ringsum import _core
 from ringsum.core.errors import SettingError
 from ringsum.core.secret import tag
-from ringsum.launch.roster import Outcome, Report, Roster, Seat
+from ringsum.launch.roster import Report, Roster
 
 AGENTS_A_BUCKET = 32
 """With a key for each agent, nobody could list them. With one for all, their writes would clash."""
@@ -27,7 +27,7 @@ class Board:
         except ValueError as error:
             raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
         # On etcd, an agent with a wrong secret must not overwrite the roster that it cannot verify.
-        self._key = f"ringsum/{job}/agents-{tag('agents 2', self.secret)[:12]}"
+        self._key = f"ringsum/{job}/agents-{tag('agents 3', self.secret)[:12]}"
         self._version: int | None = None
         self._roster: Roster | None = None
 
@@ -35,10 +35,7 @@ class Board:
         """It crosses the network only if it has changed. The caller must not change it."""
         if self._version is None or not self._store.is_at(self._key, self._version):
             self._version, fields = self._read(self._key)
-            self._roster = Roster(**fields) if fields else None
-            if self._roster:
-                self._roster.seats = [Seat(*seat) for seat in self._roster.seats]
-                self._roster.earlier = [Outcome(*each) for each in self._roster.earlier]
+            self._roster = Roster.read(fields) if fields else None
         return self._roster
 
     def replace(self, roster: Roster) -> bool:
@@ -48,7 +45,7 @@ class Board:
 
     def reports(self, roster: Roster) -> dict[str, Report]:
         buckets = (self._read(f"{self._key}/{at}")[1] for at in range(roster.buckets))
-        return {agent: Report(*row) for bucket in buckets for agent, row in bucket.items()}
+        return {agent: Report.read(row) for bucket in buckets for agent, row in bucket.items()}
 
     def file(self, agent: str, report: Report, roster: Roster) -> bool:
         """Returns False if another report came in between. It drops those of agents long gone."""

@@ -159,7 +159,7 @@ class Delegate:
         return is_a_rival and not roster.admits(self._agent, claim)
 
     def _survey(self, roster: Roster) -> bool:
-        reports = {agent: Report.read([*it]) for agent, it in self._board.reports(roster).items()}
+        reports = self._board.reports(roster)
         for other, report in reports.items() if self._is_refused_by(roster) else ():
             if roster.admits(other, report.claim) and report.roll > (self._first_roll or 0):
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))

@@ -4,8 +4,7 @@ import secrets
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from ringsum.launch.identity import Claim, jobs_opened
-from ringsum.launch.identity import Outcome as Outcome
+from ringsum.launch.identity import Claim, Outcome, jobs_opened
 from ringsum.launch.reasons import Cause, Fate, Result, exit_code
 
 GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
@@ -169,10 +168,13 @@ class Roster:
     """The job's last launches, oldest first."""
     news: list[tuple[int, str]] = field(default_factory=list)
 
-    def __post_init__(self) -> None:
-        """JSON has only lists."""
-        self.claim = Claim(*self.claim)
-        self.earlier = [Outcome(it[0], Claim(*it[1]), *it[2:]) for it in self.earlier]
+    @classmethod
+    def read(cls, fields: dict[str, Any]) -> "Roster":
+        """From JSON."""
+        roster = cls(**fields)
+        roster.claim, roster.seats = Claim(*roster.claim), [Seat(*it) for it in roster.seats]
+        roster.earlier = [Outcome(it[0], Claim(*it[1]), *it[2:]) for it in roster.earlier]
+        return roster
 
     @classmethod
     def first(cls, terms: Terms, buckets: int, last: "Roster | None" = None) -> "Roster":

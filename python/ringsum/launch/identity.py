@@ -23,6 +23,14 @@ class Claim(NamedTuple):
     step: str = ""
     """Slurm's job, which a requeue keeps, and its `srun`."""
 
+    @property
+    def kind(self) -> tuple[str, str]:
+        return self.shape, self.launch
+
+    @property
+    def srun(self) -> tuple[str, str]:
+        return self.allocation, self.step
+
 
 class Outcome(NamedTuple):
     """How a launch has ended, for its agents that hear of that late, or come after it."""
@@ -51,11 +59,12 @@ class Outcome(NamedTuple):
     def closes(self, claim: Claim) -> bool:
         """Whether it has that launch's name, and cannot be resumed."""
         is_final = self.result in (Result.SUCCEEDED, Result.FAILED)
-        return is_final and bool(claim.launch) and self.claim[:2] == claim[:2]
+        return is_final and bool(claim.launch) and self.claim.kind == claim.kind
 
-    def may_lack(self, host: str) -> bool:
-        """Whether any command of that host could be its own form of this launch's."""
-        return bool(self.commands) and host not in self.commands
+    def may_lack(self, host: str, claim: Claim) -> bool:
+        """Whether that command could be the host's own form of this launch's."""
+        is_alike = self.closes(claim) and self.claim.srun == claim.srun
+        return is_alike and bool(self.commands) and host not in self.commands
 
 
 def jobs_opened(outcomes: Sequence[Outcome], claim: Claim) -> int | None:
@@ -63,5 +72,7 @@ def jobs_opened(outcomes: Sequence[Outcome], claim: Claim) -> int | None:
     own = [it for it in outcomes if claim.allocation and it.claim.allocation == claim.allocation]
     if same := [it for it in own if it.has_run(claim.command)]:
         return same[-1].opened
+    # A command that has changed since it was interrupted is no new one.
     latest = {it.claim.command: it.result for it in own}
-    return 0 if {*latest.values()} == {Result.SUCCEEDED} else None
+    is_known = all(it.opened is not None for it in own)
+    return 0 if is_known and {*latest.values()} == {Result.SUCCEEDED} else None

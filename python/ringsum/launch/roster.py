@@ -209,14 +209,14 @@ class Roster:
     def admits(self, agent: str, claim: Claim) -> bool:
         """Agents of other launches answer roll calls too, while they wait for this one's end."""
         host = host_of(agent)
-        if claim[:2] != self.claim[:2]:
+        if claim.kind != self.claim.kind:
             return False
         if host in self.commands:
             return claim.command == self.commands[host]
         if claim.command == self.claim.command or claim.command in self.commands.values():
             return True
-        may_be_late = any(it.closes(claim) and it.may_lack(host) for it in self.earlier)
-        return bool(claim.launch) and claim[3:] == self.claim[3:] and not may_be_late
+        may_be_late = any(it.may_lack(host, claim) for it in self.earlier)
+        return bool(claim.launch) and claim.srun == self.claim.srun and not may_be_late
 
     def end_for(self, agent: str, claim: Claim, identity: str) -> Outcome | None:
         """That of an agent's launch, if it has ended. `identity` is of the one that it entered."""
@@ -225,9 +225,9 @@ class Roster:
             is_named = it.closes(claim) and it.has_run(claim.command)
             if is_named or it.identity == identity or agent in it.returned:
                 return it
-        is_in_use = self.phase != ENDED and claim[:2] == self.claim[:2]
+        is_in_use = self.phase != ENDED and claim.kind == self.claim.kind
         namesakes = [it for it in outcomes if it.closes(claim) and not is_in_use]
-        return next((it for it in namesakes[-1:] if it.may_lack(host_of(agent))), None)
+        return next((it for it in namesakes[-1:] if it.may_lack(host_of(agent), claim)), None)
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)

@@ -170,8 +170,9 @@ class _Decision:
     def _blocks_a_whole_launch(self) -> bool:
         """Too few hosts hold the job's name, and this agent's launch has enough to run."""
         terms, claims = self.terms, [self.reports[agent].claim for agent in self.roster.waiting]
-        compared = slice(2 if terms.claim.launch else 3)
-        waiting = sum(claim[compared] == terms.claim[compared] for claim in claims)
+        own = terms.claim
+        alike = [it for it in claims if own.launch or it.command == own.command]
+        waiting = sum(it.kind == own.kind for it in alike)
         return (
             self.roster.phase == GATHERING
             and self.sight.since_epoch > patience(terms, self.roster)
@@ -364,7 +365,8 @@ class _Decision:
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
             roster.is_signalled |= is_silent
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
-            return free._replace(owed=_FAILED * (report.is_cut_short or not report.leaves))
+            owed = _FAILED * report.is_cut_short if report.leaves else report.failure or _FAILED
+            return free._replace(owed=owed)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
             return free._replace(owed=report.failure)
@@ -398,7 +400,7 @@ class _Decision:
             self._fail(failure, "a worker failed after the last checkpoint")
         elif is_past and self._has_run_to_its_end():
             self._end(Result.SUCCEEDED)
-        elif roster.phase == CLOSING and not is_past and not causes:
+        elif roster.phase == CLOSING and not is_past and (not causes or self._has_enough()):
             codes = {seat: self._final_code(seat) for seat in roster.seats}
             hosts = some_of(host_of(s.agent) or s.last_host for s, code in codes.items() if code)
             if failure := _worst(codes.values()):
@@ -430,7 +432,9 @@ class _Decision:
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)
         owed = 0 if report.has_formed else seat.owed
-        return _FAILED if self._is_silent(seat) else report.failure or owed
+        was_stranded = report.has_joined and not report.has_formed
+        is_cut_off = report.leaves and report.fate == Fate.STOPPED and not was_stranded
+        return _FAILED if self._is_silent(seat) or is_cut_off else report.failure or owed
 
     def _is_held(self) -> bool:
         """Only a pause that the agents' own signals have caused ends by itself."""
@@ -443,7 +447,7 @@ class _Decision:
         """Counts a failure of the generation, and ends the launch if it is one too many."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
         code = _worst(report.failure for report in reports) or _FAILED
-        is_signalled = self._are_any_signalled()
+        is_signalled = any(report.leaves for report in reports)
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
         roster.restart_count += any(r.has_formed or (r.failure and has_failed) for r in reports)

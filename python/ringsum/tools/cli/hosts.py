@@ -25,7 +25,7 @@ Result = Annotated[
     typer.Option(
         "--result",
         help="For a batch script: exit with 1 unless the launch in RINGSUM_LAUNCH has ended, and "
-        f"with {_HELD} after a pause that was asked for, so that 75 means requeue.",
+        f"with {_HELD} after a pause or drain that was asked for, so that 75 means requeue.",
     ),
 ]
 

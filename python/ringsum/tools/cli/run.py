@@ -111,8 +111,8 @@ def run(
 
     When a worker of a `Job` or of `join` dies, the others go on, and it is restarted alone. A
     lockstep job is restarted whole. A worker that exits with 70 is never restarted. The exit code
-    is 0 if every worker's last run succeeded, or a `Job` confirmed its last checkpoint. Otherwise
-    it is that of the first to fail for good.
+    is 0 if every worker's last run succeeded, or a `Job` confirmed its last checkpoint, and 75 if
+    a `Job` has paused. Otherwise it is that of the first to fail for good.
 
     In a fleet, SIGTERM to one agent drains its host, and to all it saves and pauses the job. Every
     agent exits with the job's code, which is 75 for a pause. A host that leaves a job that goes on

@@ -11,6 +11,7 @@ from staged_fleet import GRACE, Claim, Host, Terms, staged
 from staged_script import LEFT, Script, TrainingFleet
 
 FIRST, COUNT = int(os.environ.get("FIRST_SEED", "0")), int(os.environ.get("RULE_SEEDS", "100"))
+ONCE_FAILED = 11, 24, 407, 435
 HELD, SECONDS_LEFT = 76, 300
 
 
@@ -183,6 +184,6 @@ class Trial(TrainingFleet):
             assert self.result() == LOST, "a warned job has saved, and is not requeued"
 
 
-@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
+@pytest.mark.parametrize("seed", sorted({*range(FIRST, FIRST + COUNT), *ONCE_FAILED}))
 def test_the_launcher_keeps_its_promises(tmp_path, monkeypatch, seed):
     staged(Trial(tmp_path, random.Random(seed)), monkeypatch, Script, seed).run()

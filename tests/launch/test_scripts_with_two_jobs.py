@@ -34,6 +34,13 @@ def test_a_worker_that_dies_between_them_comes_back_and_begins_the_second(tmp_pa
         assert launcher.wait() == 0 and (tmp_path / "model0").exists()
 
 
+def test_a_restart_in_a_shells_first_command_lets_its_second_begin(tmp_path):
+    (tmp_path / "train.py").write_text(SCRIPT + "train(sys.argv[1], each=die)")
+    line = f"{sys.executable} train.py first && {sys.executable} train.py second"
+    with launch(tmp_path, line, "-n1", "--restarts=1") as launcher:
+        assert launcher.wait() == 0 and (tmp_path / "second").exists()
+
+
 def test_a_restart_in_the_second_is_still_refused_if_that_folder_has_gone(tmp_path):
     lines = """
 train("first")

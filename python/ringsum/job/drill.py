@@ -12,12 +12,10 @@ import torch
 
 from ringsum.core.launchers import DRILL, DRILL_AWAITS_A_JOB
 from ringsum.job.sinks import Record
-from ringsum.job.watchdog import FINAL
 
 if TYPE_CHECKING:
     from ringsum.job.job import Job
 
-_HALFWAY = "(halfway)"
 _OF_THE_RUN = {"ringsum", "saved", "tags", "resumed", "warning"}
 
 
@@ -35,14 +33,12 @@ class Drill:
     def after_step(self, job: "Job") -> None:
         self.made += 1
         if self.made == self._steps // 2 | 1:  # Odd, so that few periods have just come round.
-            job.save(_HALFWAY)
+            job.save("(halfway)")
         if self.made == self._steps:
             job.stop()
 
     def write(self, record: Record) -> None:
         values = {key: each for key, each in record.items() if key not in _OF_THE_RUN}
-        if tags := sorted({*record.get("tags", ())} - {FINAL, _HALFWAY}):
-            values["the checkpoint's tag"] = tags
         with self._log.open("a") as file:
             print(json.dumps(_in_full(values), default=str), file=file)
 

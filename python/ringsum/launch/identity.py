@@ -43,7 +43,7 @@ class Outcome(NamedTuple):
     failure: int
     opened: int | None
     returned: Sequence[str]
-    """Agents that came as it closed, on hosts whose earlier agents had died."""
+    """Its last spares. One that came as it closed counts only if its host's agent had died."""
 
     @property
     def code(self) -> int:

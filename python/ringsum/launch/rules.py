@@ -9,6 +9,7 @@ The rules go by the `reasons` that agents state. A worker's code is only passed 
 
 import copy
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from typing import NamedTuple
 
@@ -107,6 +108,7 @@ class _Decision:
         if self.sight.since_roll > limit and (silent := self.present - answered):
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
+            roster.epoch += roster.phase in (CHANGING, PAUSING)  # The others' answers are old.
         seated = {seat.agent for seat in roster.seats}
         gone = {agent for agent, report in self.reports.items() if report.leaves} - seated
         if answered - gone - self.present:
@@ -512,8 +514,8 @@ class _Decision:
             Result.FAILED: f"has failed with code {roster.failure}: {why}",
         }
         if result in final:
-            gone = [seat for seat in roster.seats if seat.agent not in self.present]
-            hosts = {host_of(seat.agent) or seat.last_host for seat in gone}
+            lives = Counter(map(host_of, self.present.difference(roster.waiting)))
+            hosts = {host for host in roster.commands if lives[host] == 1}
             roster.returned = [agent for agent in roster.spares if host_of(agent) in hosts]
         words = final.get(result, f"has stopped, and the same command resumes it: {why}")
         self._enter(ENDED, f"the job {words}")

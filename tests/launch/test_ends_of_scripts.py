@@ -1,8 +1,11 @@
 """A launch succeeds only if what follows the training has run. The workers are stand-ins."""
 
 import signal
+from types import SimpleNamespace
 
 import pytest
+from ringsum.tools.cli import orders
+from ringsum.tools.watch import State
 from staged_fleet import fleet  # noqa: F401
 
 
@@ -74,3 +77,24 @@ def test_a_job_that_pauses_for_a_drain_is_not_requeued_onto_the_drained_host(fle
     _, drained = fleet.start("ab")
     drained.workers[0].ask_to_stop = lambda: [worker.pause() for worker in fleet.stepping]
     assert (fleet.drain(drained), fleet.result()) == (0, 76)
+
+
+@pytest.mark.parametrize("has_saved", [True, False])
+def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
+    fleet, monkeypatch, has_saved
+):
+    def order(*_):
+        for worker in fleet.stepping:
+            worker.report("held")
+            worker.pause() if has_saved else worker.exit(70)
+        fleet.wait(30)
+
+    def look():
+        state = State.STEPPING
+        return SimpleNamespace(metrics=fleet.stepping, rendezvous=None, findings=[], state=state)
+
+    fleet.start("ab")
+    observer = SimpleNamespace(job="job", look=look, order=order)
+    monkeypatch.setattr(orders, "find", lambda *_: observer)
+    monkeypatch.setattr(orders, "find_board", lambda *_: fleet.board())
+    assert fleet.command(orders.pause)[0] == (not has_saved)

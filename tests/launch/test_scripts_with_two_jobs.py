@@ -52,6 +52,16 @@ train("second", each=die)
         assert launcher.wait() == 70
 
 
+def test_rank_0_exports_though_the_job_has_ended_without_it(tmp_path):
+    lines = """
+train("first", 5, die)
+if os.environ["RANK"] == "0":
+    open("model", "w")
+"""
+    with start(tmp_path, lines, "-n3") as launcher:
+        assert launcher.wait() == 0 and (tmp_path / "model").exists()
+
+
 def test_a_pause_on_sigterm_has_a_fleets_exit_code(tmp_path):
     lines = 'train("first", 10**9, lambda: open("steps", "w").close())'
     with start(tmp_path, lines, "-n1") as launcher:

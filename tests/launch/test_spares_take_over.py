@@ -51,6 +51,16 @@ def test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted(fleet):
     assert fleet.training == [*"abc"]
 
 
+def test_a_worker_that_hangs_in_one_job_is_restarted_for_the_next(fleet):
+    fleet.start("abc")
+    *others, hung = fleet.stepping
+    for worker in others:
+        worker.report("finished")
+        worker.report("joining")
+    fleet.wait(100)
+    assert [worker.starts for worker in (*others, hung)] == [1, 1, 2]
+
+
 def test_a_spare_replaces_a_host_whose_worker_stays_frozen(fleet):
     _, sick, *_ = fleet.start("abc", "d")
     sick.workers[0].hangs = True

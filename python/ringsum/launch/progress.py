@@ -72,6 +72,7 @@ class Progress:
         self._past |= dict.fromkeys(past.intersection(workers), self.stage)
 
     def forget_a_run(self, worker: Process) -> None:
+        self._entered.pop(worker, None)
         for word in (FORMED, STUCK, FAILED, FINISHED, JOINING, CLOSED, HAS_PAUSED):
             (self._folder / f"{word}{worker.name}").unlink(missing_ok=True)
         shutil.rmtree(self._folder / f"{reporting.PASSED}{worker.name}", ignore_errors=True)

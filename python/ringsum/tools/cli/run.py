@@ -179,6 +179,8 @@ def _run_here(
         fleet.start()
         local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
+        if fleet.crew.make_up_for_rank_0():
+            code = fleet.wait(keeps_store=True) or code
         if fleet.crew.has_succeeded and (not heard or fleet.crew.fate == Fate.FINISHED):
             if code:
                 printer("ringsum", "the job has succeeded without the workers that it lost", True)

@@ -130,10 +130,10 @@ def test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning(
     crew = job.crew(without=["n1"])
     job.until(lambda: "down" in job.room.head.run("sinfo --nodes=n1"))
     job.until(lambda: not any(job.room.machines[host].processes("ringsum run") for host in crew))
-    job.room.head.run(f"scancel {job.id}")
-    job.submit()
+    job.await_a_requeue()
+    job.limit_to(60)
     job.assert_resumed(job.crew(after=crew.values()))
-    job.finish()
+    job.finish(requeues=1)
 
 
 @long

@@ -1,6 +1,6 @@
 # A dead spare stays listed
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A healthy job calls no roll, since each costs the store a write from every host.
 
-**Fix.** None has been tried. The spares alone could be called now and then.
+**Fix.** `ringsum hosts` calls the roll if there are spares, and marks those that do not answer.
 
-**Test.** `test_a_spare_that_was_killed_leaves_the_list` is expected to fail. It runs the real agents and rules, with stand-ins for the workers, the store and the clock.
+**Cost.** A write from each host, at most once in 5 s for each of them. So for 256 hosts the list can be 21 minutes old.
+
+**Test.** `test_a_spare_that_was_killed_leaves_the_list`.

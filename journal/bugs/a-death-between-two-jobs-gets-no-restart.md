@@ -1,6 +1,6 @@
 # A death between two jobs gets no restart
 
-**Open.**
+**Fixed.**
 
 **Found by.** A reading of the code.
 
@@ -8,7 +8,8 @@
 
 **Cause.** A worker's word that it has finished stands until it joins the next job, and meanwhile the launcher takes the whole script to be over.
 
-**Fix.** None has been tried.
+**Fix.** Workers are restarted until some script has run to its end.
 
-**Test.** `test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted` is expected to fail. It runs the real agents and rules, with stand-ins for the workers, the
-store and the clock.
+**Cost.** A script that always fails after its `Job` may use up its restarts first.
+
+**Test.** `test_a_worker_that_dies_between_them_comes_back_and_begins_the_second`.

@@ -1,6 +1,6 @@
 # An agent exits with 138 while its job goes on
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -8,7 +8,8 @@
 
 **Cause.** The agent takes the death for a quit on the warning, and leaves with 128 plus the signal. The rules heed a warning only once a generation has stopped.
 
-**Fix.** None has been tried.
+**Fix.** A worker that the warning never reached is restarted as usual. If one that had it fails, its agent says so, all workers are stopped, and all agents exit with 75.
 
-**Test.** `test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning` is expected to fail. It runs the real agents and rules, with stand-ins for the
-workers, the store and the clock.
+**Cost.** None.
+
+**Test.** `test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning`.

@@ -1,6 +1,6 @@
 # A frozen worker keeps its seat
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -8,7 +8,8 @@
 
 **Cause.** A seat falls free only when its workers end or its agent is silent.
 
-**Fix.** None has been tried.
+**Fix.** The roster lists the workers without which the ring goes on. After 30 times `--lost-after` their agent states that it ails, and a spare takes over. **A hang before a worker's first ring is left as it was**, since nothing tells it from a slow start but `join_timeout`.
 
-**Test.** `test_a_spare_replaces_a_host_whose_worker_stays_frozen` is expected to fail. It runs the real agents and rules, with stand-ins for the workers, the store and
-the clock. None shows the slow replacement of a worker that hangs in its start.
+**Cost.** None.
+
+**Test.** `test_a_spare_replaces_a_host_whose_worker_stays_frozen`.

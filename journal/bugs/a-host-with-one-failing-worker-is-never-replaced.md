@@ -1,6 +1,6 @@
 # A host with one failing worker is never replaced
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -8,7 +8,8 @@
 
 **Cause.** `_refill` frees a seat only when all its workers have ended.
 
-**Fix.** None has been tried. Such a host could be drained when there is a fit spare.
+**Fix.** Its agent states that it ails. If a spare with no such record is free, its other workers get SIGTERM, and the spare takes the seat.
 
-**Test.** `test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing` is expected to fail. It runs the real agents and rules, with stand-ins for the workers, the
-store and the clock.
+**Cost.** The healthy workers of that host leave too.
+
+**Test.** `test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing`.

@@ -1,6 +1,6 @@
 # A pause can look like a failure
 
-**Open.**
+**Fixed.**
 
 **Found by.** A reading of the code, and a trial on Slurm.
 
@@ -9,6 +9,8 @@
 **Cause.** The command hears only from the members that it asks, which may all die before they answer. The batch script exits with 76, and Slurm calls any code but 0 a
 failure.
 
-**Fix.** None has been tried.
+**Fix.** If the workers have gone, the command takes the word of the roster, which keeps that an ordered pause has saved. If all workers and their agents die at that moment, nobody is left who knows. Slurm has only COMPLETED and FAILED for a script that has ended, and the first would start the jobs that depend on this one, so code 76 stays, and the guide explains it.
 
-**Test.** None: the first needs deaths between the confirmation and the answer, and for the second no code is right, since 0 would say that the job has finished.
+**Cost.** None.
+
+**Test.** `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`.

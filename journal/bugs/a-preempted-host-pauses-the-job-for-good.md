@@ -1,6 +1,6 @@
 # A preempted host pauses the job for good
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -9,7 +9,8 @@ requeued.
 
 **Cause.** The roster forgets the leaving host when a spare takes its seat. It then takes a pause with no signalled host for an ordered one.
 
-**Fix.** None has been tried. The workers know why they pause, and only their word should hold the job.
+**Fix.** The roster keeps who asked for a pause, and that a signalled host went silent.
 
-**Test.** `test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed` is expected to fail. It runs the real agents and rules, with stand-ins for the
-workers, the store and the clock.
+**Cost.** None.
+
+**Test.** `test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed`.

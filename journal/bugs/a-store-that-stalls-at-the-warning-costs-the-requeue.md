@@ -1,6 +1,6 @@
 # A store that stalls at the warning costs the requeue
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of the guide's `job.sbatch` on Slurm.
 
@@ -8,7 +8,8 @@
 
 **Cause.** A signalled agent waits only that long for the store, so nobody writes the launch's end. The batch script goes by `ringsum hosts --result`, which finds none.
 
-**Fix.** None has been tried. Agents could wait longer after a pause.
+**Fix.** An agent whose workers have paused, or were stopped in lockstep, waits five minutes for the store.
 
-**Test.** `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning` is expected to fail. It runs the real agents and rules, with stand-ins for the workers,
-the store and the clock.
+**Cost.** If the store is gone for good, such an agent exits that much later.
+
+**Test.** `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning`.

@@ -8,7 +8,7 @@
 
 **Fix.** After a signal or a lost host the script runs again, or the job ends with 75. An independent attack found that the first version missed a drain while other scripts still ran, and failed the job for any lost finisher.
 The second stopped all workers at such a drain, and so killed a healthy export. The rules now wait for the other scripts, and end with 75 at once if too few hosts are left, where they first waited half an hour.
-**It stays open** if the exporter's host is lost before its agent has reported the `Job`'s end, a few tenths of a second, or is drained while another host lags behind that end.
+[Stated reasons](../stated-reasons.md) have since replaced these rules.
 
 **Cost.** What follows a `Job` in its script may run twice.
 

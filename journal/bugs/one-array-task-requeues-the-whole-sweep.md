@@ -1,6 +1,6 @@
 # One task of an array requeues the whole sweep
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of the guide's `job.sbatch` on Slurm.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The script requeues `$SLURM_JOB_ID`, which for that task is also the array's.
 
-**Fix.** None has been tried. It should name the task by `SLURM_ARRAY_JOB_ID` and `SLURM_ARRAY_TASK_ID`.
+**Fix.** The script names its task by the array's id and its index.
 
-**Test.** `test_the_last_task_of_an_array_requeues_only_itself` is expected to fail. It runs the script with stand-ins for its commands.
+**Cost.** None.
+
+**Test.** `test_the_last_task_of_an_array_requeues_only_itself`.

@@ -1,6 +1,6 @@
 # One hung worker costs the requeue
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of the guide's `job.sbatch` on Slurm.
 
@@ -8,7 +8,8 @@
 
 **Cause.** All agents wait `--grace`, 1800 s, for a worker that has nothing left to save. The warning leaves 300 s.
 
-**Fix.** None has been tried. Once any worker has paused, the rest could be dismissed after `--lost-after`.
+**Fix.** Each worker states its own pause. One that has neither done so nor closed its ring, 30 s after another has paused, is killed.
 
-**Test.** `test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs` is expected to fail. It runs the real agents and rules, with stand-ins for the workers, the
-store and the clock.
+**Cost.** None.
+
+**Test.** `test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs`.

@@ -1,6 +1,6 @@
 # One sick host ends a script's second job
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of real agents under faults.
 
@@ -9,7 +9,8 @@ are killed without a save.
 
 **Cause.** The restart passes the first `Job`, which has ended, and reports that it has finished. The roster takes that for the launch's result.
 
-**Fix.** None has been tried. There should be no result while another worker is in a later ring.
+**Fix.** Workers count the `Job`s that they pass, and the roster keeps the furthest stage. Only a script that ends at that stage gives a result.
 
-**Test.** `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` is expected to fail. It runs the real agents and rules, with stand-ins for the
-workers, the store and the clock. A fix that changes what a `Job` reports must change its stand-in too.
+**Cost.** None.
+
+**Test.** `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job`.

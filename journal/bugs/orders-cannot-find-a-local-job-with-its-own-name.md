@@ -1,6 +1,6 @@
 # Orders cannot find a local job that its script has named
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of the operator's commands.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `local_jobs.find` matches only the launcher's name for the job.
 
-**Fix.** None has been tried. The only local launcher's store and secret could serve for any name.
+**Fix.** A worker leaves its ring's name in the launcher's folder, where the commands read it.
 
-**Test.** `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret` is expected to fail. It checks the look-up, and gives no order.
+**Cost.** None.
+
+**Test.** `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret`.

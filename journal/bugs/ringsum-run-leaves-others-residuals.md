@@ -1,6 +1,6 @@
 # `ringsum run` leaves other launchers' residuals
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of leftover residuals.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A worker tidies only its own `state_dir`, and `ringsum run` gives each launch a new one.
 
-**Fix.** None has been tried.
+**Fix.** Under `ringsum run`, a starting worker also sweeps the usual folder. The lab's workers do not, since from their network every other job would look dead.
 
-**Test.** `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` is expected to fail.
+**Cost.** One more listing at a worker's start, and up to 5 s if other jobs' workers are silent.
+
+**Test.** `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left`.

@@ -6,7 +6,7 @@
 
 **Cause.** The launcher signalled the whole process group.
 
-**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. **It stays open** under a scheduler that signals every process, for a named pipe, and for a shell that captures the output, which has an expected failure. Sparing that shell would let it run its next command.
+**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. A shell that captures the output cannot be spared, since it would run its next command. So at the signal the launcher also opens the script's pipes for reading, and enlarges them to a megabyte (`test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output`). A script that prints more then waits. **It stays open** for a line that is printed between a scheduler's signal to the reader and its signal to the launcher.
 
 **Cost.** None.
 

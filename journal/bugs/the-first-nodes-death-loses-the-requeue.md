@@ -1,6 +1,6 @@
 # The first node's death loses the log and the requeue
 
-**Open.**
+**Fixed.**
 
 **Found by.** A reading of the documents.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The batch script, which asks for the requeue, and `srun`, which writes the log, run there.
 
-**Fix.** None has been tried.
+**Fix.** In `job.sbatch`, a task whose agent has paused asks for the requeue itself if the job runs without its first node. **The log is still lost until that requeue**: `srun` writes it, and the other way is a file for each node.
 
-**Test.** None: it needs a real Slurm of several nodes, which does not start and lose one in seconds.
+**Cost.** A shell in front of each agent.
+
+**Test.** `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`.

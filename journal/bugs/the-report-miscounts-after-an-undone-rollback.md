@@ -6,7 +6,7 @@
 
 **Cause.** It took each run to descend from the one before.
 
-**Fix.** A run descends from the latest that saved the step at which it began. The record does not name the checkpoint that was resumed, so a rollback by name to the older of two checkpoints of one step is still miscounted.
+**Fix.** A run descends from the one that saved the checkpoint which its claim in the folder's log names. Without that log, it is the latest that saved its first step. That alone was the first fix, and miscounted a rollback to the older of two checkpoints of one step (`test_a_rollback_to_the_older_of_two_checkpoints_of_a_step_loses_the_newer_run`).
 
 **Cost.** None.
 

@@ -16,3 +16,13 @@ def test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release
     fleet.values[key] = 1, zlib.compress(json.dumps(roster).encode())
     (host,) = launch_agents(fleet, "a", "train")
     assert not host.workers
+
+
+@is_open("a-frozen-worker-keeps-its-seat")
+def test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins(fleet):
+    _, sick, *_ = fleet.start("abc", "d")
+    (worker,) = sick.workers
+    worker.script, worker.hangs = lambda: None, True
+    worker.exit(1)
+    fleet.wait(3600)
+    assert fleet.training == [*"acd"]

@@ -226,3 +226,18 @@ def test_a_helper_whose_pipe_an_orphaned_loader_holds_does_not_hold_the_launcher
         wait_for(tmp_path / "ready", launcher)
         launcher.terminate()
         assert launcher.wait(120) == 128 + signal.SIGTERM
+
+
+SLOW_HANDLER = """
+import signal, time
+from ringsum.launch.supervisor import Supervisor
+supervisor = Supervisor()
+signal.signal(signal.SIGALRM, lambda *_: time.sleep(1))
+signal.setitimer(signal.ITIMER_REAL, 0.2)
+supervisor.wait_for_an_exit(0.5)
+supervisor.close()
+"""
+
+
+def test_a_launchers_wait_ends_though_a_signals_handler_has_outlasted_it():
+    assert subprocess.run([sys.executable, "-c", SLOW_HANDLER], timeout=60).returncode == 0

@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import resource
+import select
 import selectors
 import shutil
 import signal
@@ -16,7 +17,6 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from queue import Empty, SimpleQueue
 from typing import IO
 
 import psutil
@@ -199,7 +199,7 @@ class Supervisor:
     def __init__(self) -> None:
         self.directory, self._claim = scratch.create()
         """Private scratch space, removed at the end."""
-        self._exits: SimpleQueue[Child] = SimpleQueue()
+        self._exits = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         if signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN:
             # Inherited from a job runner. The kernel would reap every child, and all would read 0.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -250,8 +250,11 @@ class Supervisor:
         return child
 
     def wait_for_an_exit(self, timeout: float) -> None:
-        with suppress(Empty):
-            self._exits.get(timeout=timeout)
+        """A `SimpleQueue` would wait for ever, if a signal's handler returned after the timeout."""
+        (waiting := select.poll()).register(self._exits, select.POLLIN)
+        waiting.poll(1000 * timeout)
+        with suppress(BlockingIOError):
+            os.eventfd_read(self._exits)
 
     def close(self) -> None:
         """Asks every child to end, kills those that don't, and removes the directory."""
@@ -268,6 +271,7 @@ class Supervisor:
         self._thread.join()
         self._selector.close()
         os.close(self._closing)
+        os.close(self._exits)
         self._janitor.communicate()
         shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
         self._claim.close()
@@ -304,7 +308,7 @@ class Supervisor:
             self._finish(pipe)
         child.popen.wait()
         child.ended.set()
-        self._exits.put(child)
+        os.eventfd_write(self._exits, 1)
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin

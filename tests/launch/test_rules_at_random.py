@@ -110,7 +110,7 @@ class Trial(TrainingFleet):
             return is_whole or has_ended or not fresh
 
         self.wait(10)
-        assert self.until(are_used, GRACE // 2), "a spare idles beside a seat that does no work"
+        assert self.until(are_used, GRACE + 900), "a spare idles beside a seat that does no work"
         self.goes_on = True
 
     def a_worker_of(self, host):

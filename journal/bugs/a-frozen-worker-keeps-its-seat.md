@@ -8,7 +8,7 @@
 
 **Cause.** A seat falls free only when its workers end or its agent is silent.
 
-**Fix.** The roster lists the workers without which the ring goes on. After 30 times `--lost-after` their agent states that it ails, and a spare takes over. **A hang before a worker's first ring is left as it was**, since nothing tells it from a slow start but `join_timeout`.
+**Fix.** The roster lists the workers without which the ring goes on. A first version missed one that hangs in its loss, which stays a member and is only skipped. After `--grace` their agent states that it ails, and a spare takes over. **A hang before a worker's first ring is left as it was**, since nothing tells it from a slow start but `join_timeout`.
 
 **Cost.** None.
 

@@ -41,7 +41,7 @@ _REMINDS_EVERY_SECONDS = 10.0
 _STUCK_AFTER_SECONDS = 20.0
 """A ring that can take its newcomers has begun to do so long before."""
 _IDLE_TIMES_LOST_AFTER = 30
-"""A worker that its ring has evicted is back long before, unless it hangs."""
+"""A worker that its ring has evicted or skips is back long before, unless it hangs."""
 _AWAITS_THE_STORE_SECONDS = 300.0
 """To tell the others that this host's workers have finished, or have paused."""
 
@@ -165,7 +165,7 @@ class Agent:
         idle = [it for it in crew.progress.in_rings if it.running and it.name in roster.idle]
         self._idle_since = {worker: self._idle_since.get(worker, now) for worker in idle}
         if crew.is_stopping and roster.phase == RUNNING:
-            crew.dismiss(0, self._hung)  # The ring has nothing more to get from them.
+            crew.dismiss(0, self._hung())  # The ring has nothing more to get from them.
         if not ((roster.phase == CLOSING or crew.is_stopping) and crew.awaits_a_ring):
             self._not_stranded_at = now
         elif now - self._not_stranded_at > self._terms.lost_after:
@@ -185,9 +185,9 @@ class Agent:
         if not has_a_store:  # The roster may be out of date.
             self._idle_since = {}
 
-    @property
-    def _hung(self) -> list[Process]:
-        limit = time.monotonic() - _IDLE_TIMES_LOST_AFTER * self._terms.lost_after
+    def _hung(self, least_seconds: float = 0) -> list[Process]:
+        seconds = max(least_seconds, _IDLE_TIMES_LOST_AFTER * self._terms.lost_after)
+        limit = time.monotonic() - seconds
         return [worker for worker, since in self._idle_since.items() if since < limit]
 
     def _muster(self, roster: Roster, at: int) -> Crew:
@@ -261,7 +261,7 @@ class Agent:
             opened=crew.progress.opened,
             has_finishers=bool(crew.progress.finishers),
             is_cut_short=crew.is_cut_short and not crew.progress.finishers,
-            is_ailing=not crew.is_done and bool(crew.failure or self._hung),
+            is_ailing=not crew.is_done and bool(crew.failure or self._hung(self._grace)),
             is_stuck=is_stuck,
             has_a_newcomer=is_stuck and crew.has_a_newcomer,
         )

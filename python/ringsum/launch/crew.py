@@ -170,11 +170,12 @@ class Crew:
     def make_up_for_rank_0(self) -> bool:
         """Starts it once more if its `Job` has ended without it, since it may have an export."""
         first = self.workers[0]
-        is_due = self.has_succeeded and first.returncode and not (self.is_stopping or self.is_whole)
-        if is_due := bool(is_due) and first.returncode != BROKEN:
-            self._say(f"the Job has ended without {first.name}, which now runs the script's end")
-            self._start(first)
-        return is_due
+        is_due = self.has_succeeded and first.returncode not in (0, BROKEN)
+        if not is_due or self.is_stopping or self.is_whole:
+            return False
+        self._say(f"the Job has ended without {first.name}, which now runs the script's end")
+        self._start(first)
+        return True
 
     def watch(self) -> None:
         """Takes charge of the workers that have been started, by whomever."""

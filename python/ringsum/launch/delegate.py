@@ -49,6 +49,7 @@ class Delegate:
         self._answers: SimpleQueue[frozenset[str]] = SimpleQueue()
         self._answer: frozenset[str] | None = None
         """Of the ring, for this look alone."""
+        self._skipped: frozenset[str] = frozenset()
         self._is_closed, self._has_news = False, threading.Event()
         threading.Thread(target=self._serve, name="delegate", daemon=True).start()
 
@@ -164,7 +165,9 @@ class Delegate:
             if roster.admits(other, report.claim) and report.roll > (self._first_roll or 0):
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
         ages = self._since_roll, self._since_epoch
-        sight = rules.Sight(reports, *ages, self._stepping, partial(self._lost, roster))
+        sight = rules.Sight(
+            reports, *ages, self._stepping, partial(self._lost, roster), self._skipped
+        )
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
 
@@ -193,6 +196,8 @@ class Delegate:
             status = json.loads(self._observer().look())
             if status["ring"] and status["metrics"] and not status["metrics"]["blocked"]:
                 members = frozenset(member["name"] for member in status["ring"]["members"])
+                skips = [step["skipped"] for step in status["metrics"]["recent"]]
+                self._skipped = members.intersection(*skips) if skips else frozenset()
         self._answers.put(members)
         self._asks_the_ring_at = time.monotonic() + max(1, self._crowd / 2)
         self._has_news.set()

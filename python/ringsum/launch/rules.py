@@ -52,6 +52,8 @@ class Sight(NamedTuple):
     """The members of a ring that can go on. None while this agent does not know."""
     lost: Callable[[], Set[int]]
     """The seats that this generation's ring has blamed for its end, in lockstep."""
+    skipped: Set[str] = frozenset()
+    """The members that none of the ring's recent steps has counted."""
 
 
 def patience(terms: Terms, roster: Roster) -> float:
@@ -381,8 +383,9 @@ class _Decision:
         roster = self.roster
         if (members := self.sight.stepping()) is not None:
             workers = self._workers(range(len(seats)))
+            idle = sorted(workers - (members - self.sight.skipped))
             # A script may name its workers itself.
-            roster.idle = sorted(workers - members) if members and members <= workers else []
+            roster.idle = idle if members and members <= workers else []
         ailing = [at for at, seat in enumerate(seats) if self._report(seat).is_ailing]
         # One at a time, or their leaving could stop the ring.
         is_due = not (is_past_a_job(roster.stage) or any(seat.is_relieved for seat in seats))

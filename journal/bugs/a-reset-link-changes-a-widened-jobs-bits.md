@@ -1,13 +1,16 @@
 # A reset link changes a lockstep job's bits
 
-**Fixed, by undoing a part of [widening](../widening.md).** An independent attempt to break that found it. No release has it.
+**Fixed.** An independent attempt to break [widening](../widening.md) found it. No release has it.
 
 **How it showed.** Links were reset while a tensor asked for bits. All members agreed, but the sums left those of a run with no fault.
 
 **Cause.** A step that commits through a view change has no totals of its votes, so nobody made that step's requests.
 
-**Fix.** In lockstep the votes change no width. Falls still do.
+**First fix.** In lockstep the votes changed no width. Gradients that cancel between workers then kept a large error, as at a7a2fd91.
 
-**Cost.** **Still open:** in lockstep, gradients that cancel are not widened. The totals would have to survive a view change.
+**Fix.** A view change commits an attempt in case some member that cannot be heard has done so. In lockstep all are heard, so an attempt that none has committed is now made again.
+The member that counts the votes thus has the totals of every step, and in lockstep it alone asks for bits. It cannot ask in a step to which it does not add that tensor.
 
-**Test.** `test_gradients_that_cancel_get_more_bits_in_lockstep` is expected to fail, and would pass without this fix.
+**Cost.** In lockstep, a link that is reset during the votes costs one more attempt.
+
+**Tests.** `test_gradients_that_cancel_get_more_bits_in_lockstep` and `in_lockstep_an_attempt_whose_votes_nobody_has_counted_is_made_again`.

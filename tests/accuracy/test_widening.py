@@ -130,11 +130,6 @@ def test_tasks_that_take_long_turns_do_not_get_each_others_error(job):
     assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="in lockstep the votes, which can be lost, change no width",
-)
 def test_gradients_that_cancel_get_more_bits_in_lockstep(job):
     step, sums, _ = train(job, job.found(WORKERS, SHAPES, lockstep=True), 90, "cancelling")[-1]
     assert error_of(step, sums, "cancelling", ["odd"]) < 1.5

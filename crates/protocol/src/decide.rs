@@ -178,8 +178,14 @@ impl Decision<'_> {
     /// Where the ring ends. A round that any reporter committed stands. Otherwise the attempt in
     /// flight commits if every reporter is ready with one result digest, since a member that we
     /// cannot hear may have committed it. If one is not, it never voted, and nobody has committed.
+    ///
+    /// Nor has anybody if all have reported. In lockstep the attempt is then made again, since its
+    /// votes choose widths, and a fault must not change any bits by losing them.
     fn fate(&self) -> Position {
         let latest = self.reports.latest().unwrap_or_default().max(self.view.start);
+        if self.view.is_lockstep && self.reports.reporters().len() == self.view.members.len() {
+            return latest;
+        }
         match Vec::from_iter(self.reports.reports.keys())[..] {
             [only] if only.position == latest => match only.progress {
                 Progress::Ready(result) if !result.mixed => latest.after(self.view.ring, result),

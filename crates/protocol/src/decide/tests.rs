@@ -123,6 +123,14 @@ fn an_attempt_aborts_and_changes_no_version_if_one_reporter_is_not_ready() {
 }
 
 #[test]
+fn in_lockstep_an_attempt_whose_votes_nobody_has_counted_is_made_again() {
+    let mut ring = Stopped::new(3, 3).reporting(&[READY; 3]);
+    assert_eq!(ring.next().start.step, 2);
+    ring.view.is_lockstep = true;
+    assert_eq!(ring.next().start, ring.position);
+}
+
+#[test]
 fn a_step_that_one_reporter_committed_stands() {
     let mut ring = Stopped::new(3, 2).reporting(&[READY, READY]);
     let position = ring.position.after(ring.view.ring, SUM);

@@ -165,8 +165,10 @@ impl Ring {
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
-        // A reset link can lose a step's votes, and in lockstep it must not change any bits.
-        let votes = summary.filter(|_| self.node.config.lockstep.is_none());
+        // In lockstep a reset link must not change any bits, and it can keep the totals of the votes
+        // from any member but the one that counts them.
+        let counts_them = || self.node.state.lock().worker.consensus().rank() == Some(0);
+        let votes = summary.filter(|_| self.node.config.lockstep.is_none() || counts_them());
         let requests = sums.as_ref().zip(votes).map(|(sums, votes)| sums.turn.requests(&votes));
         if let Some(requests) = requests.filter(|requests| !requests.is_empty()) {
             self.node.workspace.read().requests.lock().0.extend(requests);

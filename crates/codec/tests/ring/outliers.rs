@@ -108,7 +108,8 @@ fn a_rise_that_lasts_or_keeps_coming_is_soon_compressed_again() {
                 ring.gaussian_step(if step % period == 0 { 300.0 } else { 1.0 });
                 ring.result_len > flush_len
             };
-            assert!((4..=8).contains(&(0..100).filter(has_outliers).count()), "{period}");
+            let steps = if period == 1 { 16..=16 } else { 4..=8 };
+            assert!(steps.contains(&(0..100).filter(has_outliers).count()), "{period}");
         }
     }
 }

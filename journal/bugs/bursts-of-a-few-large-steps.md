@@ -1,7 +1,33 @@
-# Bursts of a few large steps
+# Bursts of a few large steps spoil the steps between them
 
-Under `join`, recurring bursts of a few large steps give later steps a large error. An attempt to break a fix found it. 47f06614 caused it, and was undone. It has no test.
+**Fixed under `Job` and the wrappers. Under `join` it is open for bursts of over about 1,000 times.** An attempt to break [widening](../widening.md) found it.
 
-**To see it.** Make 4 of every 17 steps 1,000 times larger. On synthetic gradients, 12 of 400 steps were bad, and the worst error had 445 times its step's energy, against 0.52 in 0.2.0. Of 196 such patterns, 150 fail in 0.2.0 and 29 with that commit.
+**How it showed.** With 6 of every 16 steps 1,000 times larger, under `stale_above=16`, a small step's error had up to 375 times its energy. At a7a2fd91 that was 3.7, though most other patterns were worse there.
+Under `join`, some patterns gave 3e5.
 
-**Cause.** By reading, `Recent::follow` keeps its peak through the 12 float32 steps after a rise. A burst at their end is thus no outlier, and is quantized.
+**Causes.** At 8 bits a burst's residual is too small to be stale, so a flush put all of it into one small step. And steps that travel as outliers count as no fall, so a tensor could still be narrow when they became usual, and were quantized.
+
+**Fix.** A tensor gets 8 bits as soon as recurring outliers become usual. A widened tensor is flushed only at 100 times the usual residual's energy, and otherwise feeds that back slowly. Under `stale_above`, a block's residual that will prove stale waits from the first small step.
+
+These are 68 patterns of each size, of 1 to 25 high steps in every 4 to 50, with Gaussian gradients on 4 workers. A cell has the patterns with a step whose error is over 10 times its energy, and the worst such error, from step 200.
+"Before" already has the widening of slow swings.
+
+| size | `stale_above=16`, before | now | `join`, before | now |
+|--:|--:|--:|--:|--:|
+| 8 | 4, 16 | 4, 16 | 4, 16 | 4, 16 |
+| 40 | 0, 0.9 | 0, 0.4 | 1, 364 | 0, 0.4 |
+| 100 | 2, 131 | 0, 4.0 | 1, 2,306 | 0, 0.4 |
+| 300 | 41, 126 | 0, 4.1 | 35, 2.1e4 | 0, 1.0 |
+| 1,000 | 39, 1,542 | 0, 5.0 | 31, 2.5e5 | 9, 435 |
+| 10,000 | 36, 52 | 0, 1.3 | 29, 2.6e7 | 33, 1.8e5 |
+
+The four at size 8 are single steps, 17 or more apart, which are flushed as any lone spike is.
+
+**Still open.** Under `join` the largest bursts would need [more than 8 bits](a-spikes-error-returns-under-join.md#why-some-length-must-stay-open) for good.
+Of 196 patterns on real processes, 150 had such a step at a7a2fd91, and 28 have now. But four of size 1,000 were clean there, and now give 400 to 600.
+
+**Tried.** Never flushing a widened tensor for a fall took that 435 to 12. But noise then outlasted the third step after a spike, which a test forbids.
+
+**Cost.** Over these patterns a result has up to 0.9 more bits a value.
+
+**Tests.** `widening::bursts_that_keep_coming_spoil_no_step_between_them`. `test_under_join_huge_bursts_spoil_no_step_between_them` is expected to fail.

@@ -58,6 +58,34 @@ def test_a_view_change_after_a_spike_causes_no_second_burst(job, size, steps_bet
     training.assert_recovers(steps_between)
 
 
+IS_QUANTIZED = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a rise of over 16 steps is quantized, and join conserves its error",
+)
+
+
+@pytest.mark.parametrize("steps", [5, pytest.param(30, marks=IS_QUANTIZED)])
+def test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step(job, steps):
+    rings, rng = job.found(4, SHAPES, min_workers=3, step_timeout=1), np.random.default_rng(0)
+
+    def error(rings, size):
+        given = [
+            {name: size * rng.standard_normal(shape, "f4") for name, shape in SHAPES.items()}
+            for _ in rings
+        ]
+        step = job.each(rings, lambda ring: ring.allreduce(given[rings.index(ring)]))[0]
+        return np.linalg.norm(total([step.sums]) - total(given)) / np.linalg.norm(total(given))
+
+    usual = max(error(rings, 1) for _ in range(10))
+    for _ in range(steps):
+        error(rings, 100)
+    for _ in range(10):
+        error(rings[:3], 1)
+    assert len([*rings[3].catch_up()]) == 10
+    assert max(error(rings, 1) for _ in range(10)) < 2 * usual
+
+
 @pytest.mark.parametrize("size", [10, 1e4])
 def test_a_worker_with_large_gradients_leaves_no_lasting_error(job, size):
     training = Training(job)

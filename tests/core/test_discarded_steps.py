@@ -1,6 +1,10 @@
 """A step that the script throws away does not come back through the residuals."""
 
+import concurrent.futures
 import math
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -138,6 +142,81 @@ def test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide(job
     for ring in others:
         ring.discard(2)
     assert max(job.each([*others, restart], surplus_by_the_flush)) < 1e-4
+
+
+RESTART = """
+import math, sys, numpy, ringsum
+coordinator, state_dir = sys.argv[1:]
+settings = {"min_workers": 2, "straggler_wait": math.inf, "schedule": "direct"}
+settings |= {"name": "w2", "workers": 3, "state_dir": state_dir}
+ring = ringsum.join({"a": (256,)}, coordinator, **settings)
+ring.allreduce({"a": numpy.ones(256, "f4")})
+"""
+
+
+def test_a_discard_holds_if_that_restart_dies_as_soon_as_it_has_contributed(job):
+    settings = {"min_workers": 2, "straggler_wait": math.inf, "schedule": "direct"}
+    *others, victim = rings = job.found(3, {"a": (256,)}, **settings)
+    rings[0].request_flush(2)
+    for _ in range(2):
+        job.step(rings)
+    crash(victim)
+    until(lambda: all(len(ring.members) == 2 for ring in others))
+    command = [sys.executable, "-c", RESTART, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "sent@2"}):
+        until(lambda: all(len(ring.members) == 3 for ring in others))
+        for ring in others:
+            ring.discard(1)
+        step, _ = job.each(others, ones)
+    assert is_a_flush_of_ones_alone(step)
+
+
+def ones(ring):
+    return ring.allreduce({name: np.ones(shape, "f4") for name, shape in ring.shapes.items()})
+
+
+def is_a_flush_of_ones_alone(step):
+    return step.flushed and np.abs(step.sums["a"] - len(step.members)).max() < 1e-4
+
+
+def give_time_to_end(call):
+    concurrent.futures.wait([call], timeout=1)
+
+
+def test_a_leaver_does_not_flush_a_step_that_the_others_have_yet_to_judge(job):
+    judge, leaver = rings = job.found(2, SHAPES, min_workers=1, straggler_wait=0.3)
+    judge.request_flush(2)
+    job.each(rings, train)
+    leaving = job.start(leaver.leave)
+    step = train(judge)
+    give_time_to_end(leaving)
+    judge.discard(step)
+    assert is_a_flush_of_ones_alone(ones(judge)) and leaving.result()
+
+
+def test_a_restart_does_not_go_on_alone_from_a_step_that_is_yet_to_be_judged(job):
+    settings = {"min_workers": 1, "straggler_wait": 0.3}
+    judge, victim = rings = job.found(2, SHAPES, **settings)
+    judge.request_flush(1)
+    step, _ = job.each(rings, train)
+    crash(victim)
+    going_on = job.start(ones, job.join("w1", SHAPES, workers=2, **settings))
+    give_time_to_end(going_on)
+    judge.discard(step)
+    assert is_a_flush_of_ones_alone(ones(judge))
+
+
+def test_a_discard_holds_for_a_late_worker_that_relays_a_newcomers_gradient(job):
+    settings = {"schedule": "flat", "straggler_wait": 1}
+    late, *others = rings = job.found(4, SHAPES, **settings)
+    late.request_flush(1)
+    job.each(rings, train)
+    newcomer = job.join("w4", SHAPES, workers=4, **settings)
+    until(lambda: all(len(ring.members) == 5 for ring in (*rings, newcomer)))
+    for ring in others:
+        ring.discard(0)
+    step = job.each([*others, newcomer], ones)[0]
+    assert late.name in step.skipped and is_a_flush_of_ones_alone(step)
 
 
 def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):

@@ -164,7 +164,7 @@ impl Codec {
     pub fn widened(&self) -> Vec<(usize, u8)> {
         let widened = |tensor| {
             let usual = self.layout.usual_bits(tensor);
-            let bits = (usual + self.state.recent(tensor).widening.extra_bits()).min(MOST_BITS);
+            let bits = (usual + self.state.recent(tensor).extra_bits()).min(MOST_BITS);
             let is_sparse = self.state.recent(tensor).is_sparse();
             (bits > usual && !is_sparse).then_some((tensor, bits))
         };
@@ -181,6 +181,12 @@ impl Codec {
     /// Whether this attempt's result, once decoded, says that the last sum was thrown away.
     pub fn is_discarded(&self, tensor: usize) -> bool {
         self.measures.marks(tensor).is_discarded
+    }
+
+    /// Whether that result holds a residual of a sum that was thrown away, and so must not commit.
+    pub fn holds_discarded(&self) -> bool {
+        let mut marks = (0..self.fates.len()).map(|tensor| self.measures.marks(tensor));
+        marks.any(|marks| marks.is_discarded && marks.is_unjudged)
     }
 
     /// The steps that have committed since the last whose sum of this tensor was thrown away.

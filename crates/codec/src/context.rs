@@ -26,7 +26,7 @@ pub struct Context<'a> {
 impl Context<'_> {
     /// See [`SpikeWatch::backlog_limit`](crate::spikes::SpikeWatch::backlog_limit).
     pub fn backlog_limit(&self, run: &Run) -> f64 {
-        let is_sparse = self.state.recent(run.tensor).is_sparse();
-        self.state.watch(run.tensor).backlog_limit(run.is_flush, is_sparse, self.settings)
+        let recent = self.state.recent(run.tensor);
+        self.state.watch(run.tensor).backlog_limit(run.is_flush, &recent, self.settings)
     }
 }

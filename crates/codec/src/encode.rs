@@ -80,6 +80,8 @@ pub struct Encoded {
 pub enum Fate {
     #[default]
     Counts,
+    /// So it does, but the others may have thrown the last sum away, and the result is to say so.
+    Unjudged,
     /// It is taken for zero.
     Void,
     /// So it is, since the last step's sum was thrown away, and the result is to tell all members.
@@ -236,7 +238,9 @@ fn combine(is_absent: bool, fate: Fate, request: u8, children: &mut Children<Par
     children.retain(|child| !child.extras.marks.is_empty && !is_unwanted(child.extras.marks));
     let backlog = children.iter().map(|child| child.extras.marks.backlog).max().unwrap_or_default();
     let request = children.iter().fold(request, |most, it| most.max(it.extras.marks.request));
-    Marks { is_absent, is_discarded, backlog, request, is_empty: false }
+    let is_unjudged =
+        fate == Fate::Unjudged || children.iter().any(|child| child.extras.marks.is_unjudged);
+    Marks { is_absent, is_discarded, is_unjudged, backlog, request, is_empty: false }
 }
 
 fn perform<'a>(

@@ -73,6 +73,7 @@ mod sparse;
 mod spikes;
 mod stage;
 mod state;
+mod swings;
 mod tally;
 mod vectors;
 mod waiting;

@@ -171,12 +171,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x619b_c882_e3ee_2650),
-        (2, 0x51e2_425a_3691_999e),
-        (3, 0x8144_9992_5829_1d74),
-        (4, 0x562f_dc30_0eaf_bcc2),
-        (8, 0x126d_dc32_39d9_6c78),
-        (32, 0x8718_063c_192e_842f),
+        (1, 0x9846_2896_6607_9510),
+        (2, 0x7d21_0332_cc9a_e8ed),
+        (3, 0xfaa8_ddd3_cb4d_edb4),
+        (4, 0x6232_5919_c076_939e),
+        (8, 0xac11_e155_72f9_5325),
+        (32, 0x3809_ec37_8e72_a796),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x02d5_1953_67e1_da42, "{found:x}");
+    assert!(found == 0x7bcd_7ff0_8d21_795a, "{found:x}");
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Marks {
     pub is_empty: bool,
     /// The last step's sum was thrown away, and their residuals with it.
     pub is_discarded: bool,
+    /// One of them has just joined, and cannot know whether the last sum was thrown away.
+    pub is_unjudged: bool,
     /// The largest that any of them has.
     pub backlog: Backlog,
     /// The most extra bits that any of them asks for. See `widening`.
@@ -39,6 +41,7 @@ impl Marks {
         is_absent: false,
         is_empty: false,
         is_discarded: false,
+        is_unjudged: false,
         backlog: Backlog::NONE,
         request: 0,
     };
@@ -81,7 +84,7 @@ pub fn pack(
     for (run, Extras { marks, masks, outliers }) in runs() {
         let bytes = &full.bytes[offset.bytes_of(&run, full.extra_bits)];
         offset = offset.after(run);
-        for flag in [marks.is_absent, marks.is_empty, marks.is_discarded] {
+        for flag in [marks.is_absent, marks.is_empty, marks.is_discarded, marks.is_unjudged] {
             bits.push_flag(flag);
         }
         if marks.is_empty {
@@ -150,8 +153,9 @@ impl<'a> Reader<'a> {
             Part { extra_bits: *extra_bits, bytes: Default::default(), extras: Extras::default() };
         let Extras { marks, masks, outliers } = &mut part.extras;
         if let Some(bits) = &mut self.bits {
-            let [is_absent, is_empty, is_discarded] = [(); 3].map(|()| bits.take_flag());
-            let read = Marks { is_absent, is_empty, is_discarded, ..Marks::USUAL };
+            let [is_absent, is_empty, is_discarded, is_unjudged] =
+                [(); 4].map(|()| bits.take_flag());
+            let read = Marks { is_absent, is_empty, is_discarded, is_unjudged, ..Marks::USUAL };
             *marks = if self.is_absent { Marks::ABSENT } else { read };
             if marks.is_empty {
                 return part;

@@ -16,6 +16,7 @@ use crate::compressed::DROWNED_ABOVE;
 use crate::feedback::{Feedback, Load};
 use crate::grid;
 use crate::header::Content;
+use crate::recent::Recent;
 use crate::settings::{PLAIN_BITS, Settings};
 use crate::sparse::Marks;
 use crate::state::{StateError, take};
@@ -35,8 +36,13 @@ const PARTIAL_FALL: f64 = 0.85;
 const VISIBLE_FALL: f64 = 1.4;
 /// Gradients make at least this share of a drowned block's energy, by the limit on its feedback.
 const LEAST_FRESH_SHARE: f64 = 1.0 / 128.0;
+/// A widened tensor's sums fall again and again, and a flush would make a noisy step of each fall. So
+/// its residuals may have this many times the energy, at which their least feedback still does less harm.
+const WIDENED_FLUSH_ABOVE: f64 = 100.0;
 /// Stale residuals wait for so many steps, since a loss may have a large term in every 16th.
 const MOST_STALE_STEPS: u8 = 32;
+/// The least fraction of a residual with this many times its input's energy has 8 times its norm.
+const MOST_BACKLOG: f64 = 1e4;
 /// Marks the saved byte as a count of stale steps, where it is otherwise the width of a flush.
 const SAVED_AS_STALE: u8 = 128;
 
@@ -107,6 +113,11 @@ impl Energies {
         }
     }
 
+    /// Without what is known to be old error.
+    fn of_gradients(&self) -> f64 {
+        self.fresh.total() + self.drowned.total() / DROWNED_ABOVE
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         self.fresh.absorb(&other.fresh);
         self.drowned.absorb(&other.drowned);
@@ -117,6 +128,7 @@ impl Energies {
         self.outlier_peak = self.outlier_peak.max(other.outlier_peak);
         self.marks.is_absent |= other.marks.is_absent;
         self.marks.is_discarded |= other.marks.is_discarded;
+        self.marks.is_unjudged |= other.marks.is_unjudged;
         self.marks.backlog = self.marks.backlog.max(other.marks.backlog);
         self.marks.request = self.marks.request.max(other.marks.request);
     }
@@ -134,6 +146,16 @@ pub struct Seen {
     pub is_partial: bool,
     /// See [`Recent::is_sparse`](crate::recent::Recent::is_sparse).
     pub is_sparse: bool,
+    /// See [`Recent::is_widened`](crate::recent::Recent::is_widened).
+    pub is_widened: bool,
+}
+
+impl Seen {
+    /// Of the average, unless it has none or is a flush, whose old error may hide its size.
+    pub fn ordinary_energy(&self) -> Option<f64> {
+        let energy = self.energies.of_gradients() / square(self.load.weight.into());
+        (self.flush_bits.is_none() && energy.is_normal()).then_some(energy)
+    }
 }
 
 /// What all members know of one tensor's residuals.
@@ -158,7 +180,7 @@ impl SpikeWatch {
 
     /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
     pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
-        let energy = energies.fresh.total() + energies.drowned.total() / DROWNED_ABOVE;
+        let energy = energies.of_gradients();
         let fall = self.latest * square(load.weight.min(load.residual_weight).into()) / energy;
         match flush_bits {
             _ if energy == 0.0 => 1.0,
@@ -177,15 +199,18 @@ impl SpikeWatch {
     }
 
     /// The most energy that a block's share of its residual may have, relative to its input's.
-    pub fn backlog_limit(&self, is_flush: bool, is_sparse: bool, settings: &Settings) -> f64 {
+    pub fn backlog_limit(&self, is_flush: bool, recent: &Recent, settings: &Settings) -> f64 {
         let is_cleared_later = settings.flush_above.is_finite() || settings.writes_off();
         match is_flush {
             _ if settings.feedback_is_fixed() => f64::INFINITY,
             // Enough for what gradients of the input's own size have left.
             _ if self.stale_steps > 0 => 4.0,
-            true => 4.0 * flushed_energy(settings, is_sparse),
-            // The least fraction of this is 8 times the input's norm.
-            false if is_cleared_later => 1e4,
+            true => 4.0 * flushed_energy(settings, recent.is_sparse()),
+            // They will prove stale, and a gradient of their size is likely to come.
+            false if recent.is_widened() && settings.writes_off() => {
+                square(settings.stale_above.into()).min(MOST_BACKLOG)
+            }
+            false if is_cleared_later => MOST_BACKLOG,
             false => f64::INFINITY,
         }
     }
@@ -195,8 +220,9 @@ impl SpikeWatch {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
-        let Seen { energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse } =
-            *seen;
+        let Seen {
+            energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse, ..
+        } = *seen;
         if energies.marks.is_discarded {
             (self.residual, self.flush_bits, self.stale_steps) = (0.0, None, 0);
         }
@@ -258,12 +284,16 @@ impl SpikeWatch {
         let limit = square(f64::from(settings.flush_above) * weight) * (1.0 - grid::noise(bits));
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
+        let is_due = match seen.is_widened {
+            true => self.residual > WIDENED_FLUSH_ABOVE * limit * gradient,
+            false => is_drowned || self.residual > limit * gradient,
+        };
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
         if !settings.writes_off()
             && square(Feedback::least_fraction(settings)) * backlog > energies.peak
         {
             self.flush_bits = Some(PLAIN_BITS);
-        } else if is_drowned || self.residual > limit * gradient {
+        } else if is_due {
             let flushed = error_share * self.residual;
             // What drowned the gradient may be only the least part of such a residual.
             let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));

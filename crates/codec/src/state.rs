@@ -93,7 +93,7 @@ impl SharedState {
         self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
             match watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS)) {
                 Some(bits) => Width::Flush { bits },
-                None => Width::Ordinary { extra_bits: recent.widening.extra_bits() },
+                None => Width::Ordinary { extra_bits: recent.extra_bits() },
             }
         })
     }
@@ -118,9 +118,18 @@ impl SharedState {
             let has_no_sum = measures.of(tensor).sum_energy == 0.0;
             let has_waited = has_no_sum && !delivers_all;
             let is_sparse = self.recent[tensor].is_sparse();
+            let is_widened = self.recent[tensor].is_widened();
             let sent_bits = layout.bits(tensor);
-            let seen =
-                Seen { energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse };
+            let seen = Seen {
+                energies,
+                flush_bits,
+                sent_bits,
+                has_waited,
+                load,
+                is_partial,
+                is_sparse,
+                is_widened,
+            };
             let spec = &layout.tensors()[tensor];
             let (recent, bits) = (&mut self.recent[tensor], layout.usual_bits(tensor));
             let fall = watch.fall(&seen);
@@ -134,6 +143,9 @@ impl SharedState {
                 (fall, layout.tensors().len()),
                 settings,
             );
+            if self.steps < settings.early_steps {
+                recent.swings.forget_fall();
+            }
 
             is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;
             if !energies.marks.is_absent && !spec.exact && spec.value_count() > 0 {

@@ -12,7 +12,7 @@
 //!   learn of that from the votes, and *ask* for bits in their next messages.
 //!
 //! Each adds to a pressure that leaks away, so that one spike widens nothing.
-//! See journal/widening.md.
+//! For falls that are rare or gradual, see [`swings`](crate::swings). See journal/widening.md.
 
 use crate::grid;
 use crate::state::{StateError, take};
@@ -94,6 +94,12 @@ impl Widening {
         let limit = WIDEN_AT + request;
         self.pressure = self.pressure.saturating_add(added).saturating_sub(LEAK).min(2 * limit);
         self.is_wide = self.pressure > if self.is_wide { 0 } else { limit };
+    }
+
+    /// For recurring steps so large that they were outliers, and are quantized from now on.
+    pub fn widen_fully(&mut self) {
+        let pressure = self.pressure.max(WIDEN_AT);
+        *self = Self { pressure, needed: MOST_BITS - 1, calm_steps: 0, is_wide: true, ..*self };
     }
 
     pub fn write(self, write: &mut impl FnMut(&[u8])) {

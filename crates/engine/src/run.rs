@@ -269,6 +269,10 @@ impl<F: Clone> Run<F> {
     pub fn into_results(self) -> Vec<F> {
         self.chunks.into_iter().map(|chunk| chunk.result.expect("it is finished")).collect()
     }
+
+    pub fn result(&self, chunk: usize) -> Option<&F> {
+        self.chunks[chunk].result.as_ref()
+    }
 }
 
 #[cfg(test)]

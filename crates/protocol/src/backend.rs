@@ -48,6 +48,10 @@ pub trait Backend: Keeper {
     fn needs_another_attempt(&self, _step: u64) -> bool {
         false
     }
+    /// Every chunk is decoded. Whether the result shows that some member needs another attempt.
+    fn is_spoilt(&self) -> bool {
+        false
+    }
     /// Every chunk is decoded. The summary is of this member's values alone.
     fn measure(&self, step: u64) -> (Self::Sums, Summary);
     /// Swaps the staged residual in, and moves the codec on. Unless the `sums` were delivered, they

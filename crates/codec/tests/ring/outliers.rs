@@ -59,6 +59,21 @@ fn a_spike_that_comes_first_or_lasts_is_taken_back_in_one_step() {
 }
 
 #[test]
+fn a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back() {
+    for size in [100.0, 300.0, 1e4, 1e6] {
+        for (before, steps) in [20, 120].into_iter().flat_map(|it| [5, 6, 10, 16].map(|n| (it, n)))
+        {
+            let mut ring = Ring::new(Tree::flat(4, 2), vec![tensor(&[8, 128])], tuned(2, &[]));
+            let usual = (0..before).map(|_| ring.gaussian_step(1.0)).fold(0.0, f64::max);
+            (0..steps).for_each(|_| _ = ring.gaussian_step(size));
+            let worst = (0..40).map(|_| ring.gaussian_step(1.0)).fold(0.0, f64::max);
+            assert!(worst < 2.0 * usual, "{size} for {steps} steps after {before}: {worst}");
+            assert!(ring.codec.layout().is_usual());
+        }
+    }
+}
+
+#[test]
 fn so_is_a_large_residual_that_one_of_256_workers_brings() {
     for (mut ring, usual_error) in settled(Tree::both_ways(&[2, 3, 4, 6]), 2) {
         for size in [1e3, 1e6, 1e19] {
@@ -111,6 +126,29 @@ fn a_rise_that_lasts_or_keeps_coming_is_soon_compressed_again() {
             let steps = if period == 1 { 16..=16 } else { 4..=8 };
             assert!(steps.contains(&(0..100).filter(has_outliers).count()), "{period}");
         }
+    }
+}
+
+#[test]
+fn a_rise_costs_no_float32_once_it_has_ended_and_a_joiner_follows_it() {
+    let new = || Ring::new(Tree::flat(4, 2), vec![tensor(&[8, 128])], tuned(2, &[]));
+    let (mut member, mut joiner) = (new(), new());
+    for step in 0..100 {
+        joiner.codec = new().codec;
+        joiner.codec.load_state(&member.codec.save_state()).unwrap();
+        let size = if (20..27).contains(&step) || step >= 60 { 1e3 } else { 1.0 };
+        assert_eq!(joiner.gaussian_step(size), member.gaussian_step(size));
+        assert!(size > 1.0 || member.result_len < 2 * 8 * 128, "step {step}");
+    }
+}
+
+#[test]
+fn a_sparse_tables_first_steps_are_no_rise() {
+    let mut ring = Ring::new(Tree::both_ways(&[2, 3]), vec![tensor(&[64, 256])], tuned(2, &[]));
+    for step in 0..20 {
+        let gradients = ring.gradients(|worker, at| f32::from(at / 256 % 32 == worker));
+        ring.step(&gradients).unwrap();
+        assert_eq!(ring.result_len > 64 * 256, step < 4, "step {step}");
     }
 }
 

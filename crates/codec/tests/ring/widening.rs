@@ -47,11 +47,76 @@ fn uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_the
 }
 
 #[test]
+fn after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error() {
+    let turns = |size: f32, steps| [vec![size; steps], vec![1.0; steps]].concat();
+    let downwards = Vec::from_iter((0..10).rev().map(|step| 0.6_f32.powi(-step)));
+    let upwards = Vec::from_iter((0..60).map(|step| 2.0_f32.powi(step / 12)));
+    let long = [(16.0, 10), (16.0, 25), (16.0, 100), (6.0, 25), (50.0, 40), (16.0, 240)];
+    for sizes in
+        long.map(|(size, steps)| turns(size, steps)).into_iter().chain([downwards, upwards])
+    {
+        for tuning in [&[][..], &[("stale_above", "16")]] {
+            let mut ring = ring(tuning);
+            mean_error(&mut ring, [1.0; 100].into_iter().chain(sizes.repeat(2)));
+            for (step, size) in sizes.repeat(3).into_iter().enumerate() {
+                let error = mean_error(&mut ring, [size].into_iter());
+                assert!(error < 2.0, "{error} in step {step} of {sizes:?}, {tuning:?}");
+            }
+            mean_error(&mut ring, [1.0; 330].into_iter());
+            assert!(ring.codec.layout().is_usual(), "{sizes:?}");
+        }
+    }
+}
+
+#[test]
+fn bursts_that_keep_coming_spoil_no_step_between_them() {
+    let bursts = [(1, 4), (3, 8), (3, 10), (4, 8), (4, 16), (4, 17), (5, 20), (6, 16), (10, 32)];
+    for (stale_above, size) in [("inf", 100.0), ("inf", 300.0), ("16", 300.0), ("16", 1e3)] {
+        for (high, period) in bursts {
+            let sizes = [vec![1.0; period - high], vec![size; high]].concat().repeat(200 / period);
+            let mut ring = ring(&[("stale_above", stale_above)]);
+            mean_error(&mut ring, sizes.iter().copied());
+            let errors = sizes.iter().map(|&size| mean_error(&mut ring, [size].into_iter()));
+            let worst = errors.fold(0.0, f64::max);
+            assert!(worst < 10.0, "{worst} with {high} of {period} at {size}, {stale_above}");
+        }
+    }
+}
+
+#[test]
+fn a_joiner_that_loads_the_state_amid_long_turns_has_the_same_widths() {
+    let (mut member, mut joiner, mut widths) = (ring(&[]), ring(&[]), Vec::new());
+    for step in 0..450 {
+        joiner.codec = ring(&[]).codec;
+        joiner.codec.load_state(&member.codec.save_state()).unwrap();
+        let size = if step < 175 && step / 25 != 5 { 16.0 } else { 1.0 };
+        assert_eq!(joiner.gaussian_step(size), member.gaussian_step(size));
+        widths.push(bits(&joiner));
+    }
+    assert!(widths[149] == 2 && widths[155] > 2 && widths[449] == 2, "{widths:?}");
+}
+
+#[test]
+fn a_lone_rise_of_any_length_leaves_nothing_wide() {
+    for size in [6.0, 16.0, 40.0, 100.0, 1e3, 1e6] {
+        for steps in [1, 2, 3, 5, 30, 200] {
+            for tuning in [&[][..], &[("stale_above", "16")]] {
+                let sizes = [vec![1.0; 120], vec![size; steps], vec![1.0; 60]].concat();
+                let mut ring = ring(tuning);
+                mean_error(&mut ring, sizes.into_iter());
+                assert_eq!(bits(&ring), 2, "{size} for {steps} steps, {tuning:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn steps_that_waver_or_die_away_or_seldom_spike_keep_their_bits() {
     let wavering = [1.0, 1.5, 0.8, 2.0, 1.0, 0.7].repeat(100);
     let dying = Vec::from_iter((0..100).map(|step| 0.4_f32.powi(step.min(12))));
     let spiking = Vec::from_iter((0..900).map(|step| if step % 100 == 50 { 12.0 } else { 1.0 }));
-    for (case, sizes) in [wavering, dying, spiking].into_iter().enumerate() {
+    let starting = [[8.0; 15], [1.0; 15], [8.0; 15]].concat();
+    for (case, sizes) in [wavering, dying, spiking, starting].into_iter().enumerate() {
         let mut ring = ring(&[]);
         for (step, size) in sizes.into_iter().enumerate() {
             ring.gaussian_step(size);

@@ -35,6 +35,7 @@ impl Consensus {
     pub fn leave(&mut self, stays_until: Duration) {
         if self.leaving == Leaving::No {
             (self.leaving, self.stay.until) = (Leaving::AwaitsFlush, Some(stays_until));
+            self.skipping.participation.is_leaving = true;
             self.stay.leavers.iter_mut().for_each(|leavers| *leavers += 1);
         }
     }

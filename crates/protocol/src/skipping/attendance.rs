@@ -63,6 +63,9 @@ pub struct Count {
     pub abstained: MemberSet,
     /// Some member forbids skipping in this round.
     pub needs_all: bool,
+    /// A caller that was given the last step has begun this one. No round is cut off before that,
+    /// since only such a caller can say that the last step was thrown away.
+    pub is_judged: bool,
 }
 
 impl Count {
@@ -78,6 +81,7 @@ impl Count {
         self.awaited = self.awaited.min(later.awaited);
         self.abstained.merge(&later.abstained);
         self.needs_all |= later.needs_all;
+        self.is_judged |= later.is_judged;
     }
 
     fn add(&mut self, other: &Self) {
@@ -86,6 +90,7 @@ impl Count {
         self.least_delay_ms = self.least_delay_ms.into_iter().chain(other.least_delay_ms).min();
         self.abstained.merge(&other.abstained);
         self.needs_all |= other.needs_all;
+        self.is_judged |= other.is_judged;
     }
 
     /// For each stage, the members that the round would still wait for, and then `awaited`.
@@ -240,11 +245,13 @@ impl Attendance {
 
     /// When to stop waiting for those that have yet to reach `stage`, unless more of them do.
     fn cutoff_at(&self, stage: usize, waiting: Waiting) -> Option<Duration> {
-        let Count { pending, awaited, least_delay_ms, abstained, needs_all } = &self.total;
+        let Count { pending, awaited, least_delay_ms, abstained, needs_all, is_judged } =
+            &self.total;
         let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
         let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;
         let matters = stage >= self.cutoff.stages && pending[stage] > short_of_earlier;
-        let is_wanted = is_few && matters && !needs_all;
+        let is_wanted =
+            is_few && matters && !needs_all && (*is_judged || self.generation.round == 0);
         let (late, abstained) = is_wanted.then(|| (pending[stage] as usize, abstained.len()))?;
         let delay = least_delay_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.into()));
         let wait = waiting.duration(late, abstained);

@@ -41,6 +41,8 @@ pub struct Participation {
     /// Most members had gradients in the last round, and the wait is `auto`. Other work has no known
     /// worth, so the ring may be getting nowhere without us.
     pub is_weighed: bool,
+    /// Our caller is given no more steps.
+    pub is_leaving: bool,
     round: ThisRound,
     /// We may abstain from this attempt without a cutoff.
     rests: bool,
@@ -293,6 +295,7 @@ impl Participation {
             least_delay_ms: delay.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX)),
             abstained: (self.role == Role::Abstains).then_some(rank).into_iter().collect(),
             needs_all: self.round.needs_all,
+            is_judged: self.role == Role::Contributes && !self.is_leaving && !self.round.is_first,
         }
     }
 }

@@ -339,6 +339,14 @@ impl<B: Backend> Reduction<B> {
             consensus.reject_frame(now);
             return None;
         }
+        // That member will stop the ring once it has seen this result, and must not be stopped sooner.
+        // If it is lost instead, we must not be found ready. A mixed result decodes to anything.
+        let held = finished.run.result(HELD_CHUNK);
+        let is_mixed = || held.and_then(Frame::split).is_some_and(|(roll, _)| roll.is_mixed());
+        if finished.refusal.is_none() && backend.is_spoilt() && !is_mixed() {
+            self.running = Some(finished);
+            return None;
+        }
         Some(self.become_ready(finished, at, &*backend))
     }
 

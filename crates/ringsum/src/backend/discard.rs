@@ -4,8 +4,10 @@
 //! messages. The mark reaches the result, and so the codec's shared state. From that, a worker that
 //! was late or away learns that its own residual is older than the discard.
 //!
-//! A restart that is back before the others have decided is never given the step to throw away. It
-//! learns of the discard from its first result, and has that attempt made again.
+//! A worker that joins before the others have decided is never given the step to throw away. Its own
+//! residual would come back, and so would that of a late member that relays its gradient. So it marks
+//! its messages too, and nobody votes for a result that has both marks. It learns of the discard from
+//! that result, and has the attempt made again.
 
 use std::collections::BTreeSet;
 
@@ -34,12 +36,13 @@ impl Discard {
     }
 
     /// Takes up the discards that our caller could not know of, from the decoded result of `step`.
-    /// Returns whether there were any, in a residual that step `counted` staged.
-    pub fn learn(&mut self, codec: &Codec, (step, counted): (u64, Option<u64>)) -> bool {
-        if self.unjudged_before != Some(step) || counted.is_none_or(|it| it + 1 != step) {
+    /// Returns whether there were any.
+    pub fn learn(&mut self, codec: &Codec, step: u64) -> bool {
+        if self.unjudged_before != Some(step) {
             return false;
         }
-        let is_news = |&it: &usize| codec.is_discarded(it) && codec.fates()[it] == Fate::Counts;
+        let has_counted = |it: usize| matches!(codec.fates()[it], Fate::Counts | Fate::Unjudged);
+        let is_news = |&it: &usize| codec.is_discarded(it) && has_counted(it);
         let news = Vec::from_iter((0..codec.fates().len()).filter(is_news));
         self.add(step - 1, news.iter().copied());
         !news.is_empty()

@@ -314,6 +314,10 @@ impl Workspace {
         if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
             self.residual.note_dropped("is dropped, since it may hold a step that was discarded");
         }
+        if self.delivers && self.discard.get_mut().unjudged_before == Some(step) {
+            let counting = self.codec.fates_mut().iter_mut().filter(|it| **it == Fate::Counts);
+            counting.for_each(|fate| *fate = Fate::Unjudged);
+        }
     }
 
     /// Passes over a chunk to which nobody has added anything so far, and returns its checksum.
@@ -368,13 +372,13 @@ impl Backend for Workspace {
         begin(&mut self.codec, at.is_flush());
         self.residual.begin_staging();
         self.holdbacks.begin(&routing.chunks, self.shares.is_some());
+        self.delivers = delivers;
         self.apply_discards(at.step);
         self.requests.get_mut().apply(&mut self.codec);
         let mut routes = routing.chunks.iter().map(|chunk| &chunk.route);
         self.is_alone = routes.all(|route| route.parent.is_none() && route.children.is_empty());
         *self.waiting_energy.get_mut() = 0.0;
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
-        self.delivers = delivers;
         self.delivered.get_mut().clear();
         if delivers {
             self.outputs.begin();
@@ -471,7 +475,11 @@ impl Backend for Workspace {
     }
 
     fn needs_another_attempt(&self, step: u64) -> bool {
-        self.delivers && self.discard.lock().learn(&self.codec, (step, self.counted_step()))
+        self.delivers && self.discard.lock().learn(&self.codec, step)
+    }
+
+    fn is_spoilt(&self) -> bool {
+        self.codec.holds_discarded()
     }
 
     fn measure(&self, step: u64) -> (Sums, Summary) {

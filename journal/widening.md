@@ -39,12 +39,34 @@ Steady training keeps its bytes. These are the gate's small models on 8 members,
 | AdamW, text | 21.09x, 2.2565 | 21.06x, 2.2602 |
 | SGD, speech | 17.12x, 2.7063 | 17.09x, 2.7079 |
 
-## What failed
+## Slow swings
 
-[Long turns](bugs/long-turns-are-not-widened.md) are still missed.
+That rule missed [long turns and sorted batches](bugs/long-turns-are-not-widened.md). So [`swings.rs`](../crates/codec/src/swings.rs) also follows each tensor's highs and lows.
+Sums that fall 16-fold in energy and come back within 250 steps get the bits that this range needs. A level counts once two ordinary steps in a row have reached it.
+
+| option | against |
+|---|---|
+| Pressure from each large flush, which leaks slowly | Not built. A gradual fall causes no flush. |
+| Widen at the first fall | Not built. Its error is made by then, and every job's start would pay. |
+| Widen only the high steps | Not built. The first of them would be narrow, and a wide step drains little of its error. |
+| Nine more bytes a tensor in the saved state | Built, and dropped. `Job` and `ringsum_state` tell whose a state is by its length, so a7a2fd91's would not have opened whole. |
+| **Five bytes in place of the last digits of the tensor's peak** | Chosen. The limit for outliers is now good to one part in 4,096. |
+
+These are the two clipped tasks again, 16-fold apart, for 800 steps. The figure is the smaller task's loss above float32's, on seeds 0 to 2. Tasks of equal size have 0.1 to 0.3%.
+
+| steps in a turn | before | now, by seed | mean | compression |
+|--:|---|---|--:|--:|
+| 10 | not run | 0.00, 0.57, 0.42 | 0.33% | 6.8x |
+| 25 | 1.2, 1.7, 1.5 | 0.25, 0.19, 0.50 | 0.31% | 7.4x |
+| 100 | not run | 0.38, 0.21, 0.21 | 0.27% | 7.8x |
+
+With this rule too, the steady AdamW models above get 17.06x on speech and 21.05x on text.
+
+## What failed
 
 | tried | result |
 |---|---|
 | One bit fewer for a widened tensor | 7.6x. On seeds 11 to 15 the buckets had 0.07%, but the two tasks 0.45%, too near the target of 0.5%. |
 | No fixed 8 bits for shared parameters | 1.1% on one seed, though widening began in step 4. |
 | Counting falls only in ordinary steps | Steps that alternate 8-fold were not widened in 40 steps, since flushes hid most falls. A flush that follows a rise now counts too. |
+| Counting swings from a job's first step | One of the gate's steady models had 34% of its values widened from step 39. So falls in the first 100 steps do not count. |

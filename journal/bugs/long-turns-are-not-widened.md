@@ -1,13 +1,15 @@
 # Tasks that take long turns are not widened
 
-**Open.** An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
+An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
 
-**How it showed.** Two tasks, 16-fold apart and clipped, took turns of 25 steps. The smaller ended 1.2 to 1.7% above float32's loss.
+**How it showed.** Two tasks, 16-fold apart and clipped, took turns of 25 steps. The smaller ended 1.2 to 1.7% above float32's loss. Length buckets that were sorted in pools of 60 steps lost 0.8 to 1.4%.
 
-**Cause.** Feedback hides much of a fall, and one fall in 50 steps does not outrun the leak. The flush after each fall then puts the whole residual into one small step.
+**Cause.** Widening counted only falls from one step to the next. Feedback hides much of such a fall, one in 50 steps does not outrun the leak, and a gradual one does not count at all.
+The flush after each fall then put the whole residual into one small step.
 
-**To try.** Let a flush that is large beside its step add pressure that leaks slowly.
+**Fix.** A tensor whose sums have fallen far and come back is widened until 250 steps after its last [swing](../widening.md#slow-swings). Falls up to the first after a job's 100th step are not covered, nor are longer turns.
 
-**Test.** `test_tasks_that_take_long_turns_do_not_get_each_others_error` is expected to fail.
+**Cost.** Such a job gets about 7x. A tensor's commit takes a few more integer operations. The saved state keeps its length.
 
-**Tried and undone.** 6640f415 widened a tensor whose sums swing slowly, and 47f06614 sent a large rise as float32 for 12 more steps. Both helped, and hold their own tests and figures. With them, two tests of workers behind a slow link and one of a returning crowd failed in `tests/lab`. Which commit is to blame, and why, is not known.
+**Tests.** `widening::after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error` and `test_tasks_that_take_long_turns_do_not_get_each_others_error`.
+`widening::a_lone_rise_of_any_length_leaves_nothing_wide` guards the bytes.

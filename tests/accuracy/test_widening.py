@@ -17,6 +17,10 @@ def gradients(step, kind):
         odd *= [1, 12, 1, 3][step % 4]
     elif kind == "long turns":
         odd *= [16, 1][step // 50 % 2]
+    elif kind == "huge bursts":
+        odd *= [1e4, 1][step // 4 % 2]
+    elif kind == "early spike":
+        odd *= 1 if step else 1e3
     elif kind == "opposed":
         common = np.random.default_rng([1, 1]).standard_normal(SHAPES["odd"], "f4")
         odd += np.multiply.outer(np.float32([3, -3, 3, -3]), common)
@@ -114,6 +118,12 @@ def test_under_join_a_spike_in_the_first_step_spoils_no_later_step(job):
     assert max(error_of(step, sums, "steady", ["odd"]) for step, sums, _ in steps) < 1e4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they would need more than 8 bits")
+def test_under_join_huge_bursts_spoil_no_step_between_them(job):
+    steps = train(job, job.found(WORKERS, SHAPES), 160, "huge bursts")[120:]
+    assert max(error_of(step, sums, "huge bursts", ["odd"]) for step, sums, _ in steps) < 10
+
+
 def test_an_early_spike_leaves_nothing_for_a_checkpoints_flush(job):
     rings = job.found(WORKERS, SHAPES)
     rings[0].request_flush(60)
@@ -122,9 +132,6 @@ def test_an_early_spike_leaves_nothing_for_a_checkpoints_flush(job):
     assert error_of(step, sums, "steady", ["odd"]) < 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one fall in 100 steps is too rare to widen a tensor"
-)
 def test_tasks_that_take_long_turns_do_not_get_each_others_error(job):
     steps = train(job, job.found(WORKERS, SHAPES), 400, "long turns")[200:]
     assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10
@@ -135,10 +142,30 @@ def test_gradients_that_cancel_get_more_bits_in_lockstep(job):
     assert error_of(step, sums, "cancelling", ["odd"]) < 1.5
 
 
+@pytest.mark.parametrize("kind", ["opposed", "early spike"])
+def test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum(job, kind):
+    def run(ring):
+        for number in range(20):
+            step = ring.allreduce({"odd": gradients(number, kind)[int(ring.name[1:])]["odd"]})
+            assert 0.1 < step.report.error / error_of(number, step.sums, kind, ["odd"]) < 10
+
+    job.each(job.found(WORKERS, {"odd": SHAPES["odd"]}), run)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes errors to be independent")
 def test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels(job):
     for step, sums, report in train(job, job.found(WORKERS, SHAPES), 50, "opposed"):
         assert report.error == pytest.approx(error_of(step, sums, "opposed", SHAPES), rel=0.2), step
+
+
+def test_exact_tensors_do_not_hide_how_much_is_widened(job, caplog):
+    def run(ring):
+        for step in range(40):
+            ring.allreduce(gradients(step, "uneven")[int(ring.name[1:])] | {"exact": exact})
+
+    exact = np.ones(100_000, "f4")
+    job.each(job.found(WORKERS, SHAPES | {"exact": exact.shape}, exact=["exact"]), run)
+    assert "with 50% of the values" in caplog.text
 
 
 def test_the_status_counts_only_the_tensors_that_were_added_and_says_how_many_are_widened(job):

@@ -22,6 +22,10 @@ impl Gradients {
         Self { rank: 0, largest: energy, rest: 0.0, count: usize::from(energy > 0.0) }
     }
 
+    pub fn energy(&self) -> f64 {
+        self.largest + self.rest
+    }
+
     /// The rank of a member that is out of line, and its norm over the others'.
     pub fn outlier(&self) -> Option<(usize, f64)> {
         let others = self.count.checked_sub(1).filter(|&others| others > 0)?;

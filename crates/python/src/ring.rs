@@ -112,6 +112,13 @@ impl Ring {
         self.callbacks.traverse(&visit)
     }
 
+    /// How many values the tensors that are compressed have in all.
+    fn compressed_values(&self) -> usize {
+        let layout = self.ring.layout();
+        let compressed = (0..layout.tensors().len()).filter(|&it| layout.usual_bits(it) < 32);
+        compressed.map(|tensor| layout.tensors()[tensor].value_count()).sum()
+    }
+
     /// Where each tensor starts and ends in the sums, or in a residual.
     fn places(&self) -> Vec<(usize, usize)> {
         let layout = self.ring.layout();

@@ -8,8 +8,8 @@ use ringsum_protocol::{Gradients, Summary};
 
 use crate::backend::Sums;
 
-/// The true sum's energy is a difference, which is mostly chance below this share of the delivered.
-const LEAST_TRUE_SHARE: f64 = 1e-3;
+/// The true sum's energy is a difference, which says little below this share of the delivered.
+const LEAST_KNOWN_SHARE: f64 = 1.0 / 16.0;
 
 pub struct Report {
     /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
@@ -36,16 +36,26 @@ impl Report {
             Some(summary) => (summary, 1.0),
             None => (summarize(&measures, &turn), members as f64),
         };
-        let delivered = measures.iter().map(|measure| measure.sum_energy).sum();
-        let error =
-            relative_error(times * totals.error_energy, times * totals.added_energy, delivered);
+        let delivered: f64 = measures.iter().map(|measure| measure.sum_energy).sum();
+        let error = error_of_step(&totals, delivered / times);
         Self { measures, error, waiting_share, widened, summary, tensors, attempts }
     }
 }
 
+/// From all members' `totals`, and the energy of the sums that were `delivered`.
+pub(crate) fn error_of_step(totals: &Summary, delivered: f64) -> f64 {
+    relative_error(totals.error_energy, totals.added_energy, delivered, totals.gradients.energy())
+}
+
 /// Over the energy of the true sum, to which compression has `added` to make the `delivered`.
-pub(crate) fn relative_error(error: f64, added: f64, delivered: f64) -> f64 {
-    if error == 0.0 { 0.0 } else { error / (delivered - added).max(LEAST_TRUE_SHARE * delivered) }
+///
+/// If next to nothing is left, old error may have drowned the `gradients`, whose own energy then
+/// stands in, unless it is zero for unknown. Or they cancel, and so do their errors, which are then
+/// counted too high.
+fn relative_error(error: f64, added: f64, delivered: f64, gradients: f64) -> f64 {
+    let known = LEAST_KNOWN_SHARE * delivered;
+    let least = if gradients > 0.0 { known.min(gradients) } else { known };
+    if error == 0.0 { 0.0 } else { error / (delivered - added).max(least) }
 }
 
 /// The tensors that a step's votes count.
@@ -80,7 +90,7 @@ impl Turn {
 
     fn figures(&self, summary: &Summary) -> impl Iterator<Item = (Slot, [f32; 2])> + use<> {
         self.0.into_iter().flatten().zip(summary.tensors).map(|(slot, [error, residual, added])| {
-            (slot, [relative_error(error.into(), added.into(), 1.0) as f32, residual])
+            (slot, [relative_error(error.into(), added.into(), 1.0, 0.0) as f32, residual])
         })
     }
 }

@@ -17,11 +17,11 @@ _WASTED_BEFORE_WARNING = 10
 
 
 class Outcomes:
-    def __init__(self, name: str, tensors: Tensors) -> None:
+    def __init__(self, name: str, tensors: Tensors, compressed_values: int) -> None:
         self._name, self._tensors = name, tensors
         self._measured: dict[str, list[float]] = {}
         self._growth, self._outliers = GrowthWatch(name), OutlierWatch(name)
-        self._widths = WidthWatch(name, tensors.shapes)
+        self._widths = WidthWatch(name, tensors.shapes, compressed_values)
         self._wasted_gradients = 0
 
     def make(self, raw: "_core.RawStep | _core.RawError", began: float) -> Step | Error:

@@ -14,12 +14,14 @@ _QUIET_STEPS = 1000
 
 
 class WidthWatch:
-    """Warns each time that the widened tensors' share of the model has doubled."""
+    """Warns each time that the widened tensors' share of the compressed values has doubled."""
 
-    def __init__(self, worker: str, shapes: Mapping[str, Sequence[int]]) -> None:
+    def __init__(
+        self, worker: str, shapes: Mapping[str, Sequence[int]], compressed_values: int
+    ) -> None:
         self._worker = worker
         self._sizes = {name: math.prod(shape) for name, shape in shapes.items()}
-        self._total = sum(self._sizes.values())
+        self._total = compressed_values
         self._said_share = 0.0
         self._last_wide: int | None = None
 

@@ -12,7 +12,7 @@ use ringsum_protocol::{
 
 use super::{Node, State};
 use crate::net::Links;
-use crate::report::relative_error;
+use crate::report::error_of_step;
 use crate::status::{FlowStatus, Metrics, Sample};
 
 const STEPS_KEPT: usize = 32;
@@ -142,7 +142,7 @@ impl Kept {
             period_s: self.period.as_secs_f32(),
             exposed_s: summary.shortest_wait_s,
             compression: float32_ring_bytes as f32 / summary.traffic.sent_bytes as f32,
-            error: relative_error(summary.error_energy, summary.added_energy, self.sum_energy),
+            error: error_of_step(summary, self.sum_energy),
             widened_tensors: self.extent.widened_tensors,
             residual: summary.residual_energy / self.sum_energy,
             last_in: name(summary.last_in),

@@ -1,4 +1,4 @@
-"""`make faults`: a thousand real faults, in several labs at once, each checked afterwards."""
+"""`make faults`: over a thousand real faults, in several labs at once, each checked afterwards."""
 
 import argparse
 import itertools
@@ -37,7 +37,7 @@ JOBS += [
 ]
 # Only a ring that waits is given brief pauses, which must remove nobody.
 JOBS += [replace(job, straggler_wait="inf") for job in JOBS[::5] if job.straggler_wait == "auto"]
-# Under `auto`, only a ring with a longer `step_timeout` skips several stalled trainers.
+# A short `step_timeout` cuts the waits of `auto` short. These have them in full.
 JOBS += [replace(job, step_timeout=60) for job in JOBS[::3] if job.straggler_wait == "auto"]
 
 
@@ -53,7 +53,7 @@ def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[boo
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--faults", type=int, default=1000)
+    parser.add_argument("--faults", type=int, default=36 * len(JOBS))
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--labs", type=int, default=len(JOBS), help="at once; each needs a core")
     parser.add_argument("--records", type=Path, default=Path("target/faults"))

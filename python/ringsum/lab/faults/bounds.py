@@ -5,14 +5,14 @@ Each gives the seconds from a fault to the next view. The checker adds the step 
 
 from collections.abc import Callable
 
-from ringsum.lab.faults.scene import LEAST_ABSENCE_S, RecordedJob
+from ringsum.lab.faults.scene import RecordedJob
 
 Bound = Callable[[RecordedJob], float]
 
 _VIEW_CHANGE_S = 1.0
 _ELECTION_S = 6.0
 _BYPASS_S = 0.3
-_LONGEST_HEALTHY_PAUSE_S = 0.75
+_LEAST_ABSENCE_S, _LONGEST_HEALTHY_PAUSE_S = 6.0, 0.75
 
 
 def death(job: RecordedJob) -> float:
@@ -31,7 +31,7 @@ def silence(job: RecordedJob) -> float:
 
 def bypass(job: RecordedJob) -> float:
     """Of one frozen worker or silent machine, in a ring that may skip."""
-    worth = min(LEAST_ABSENCE_S / max(job.workers - 1, 1), _LONGEST_HEALTHY_PAUSE_S)
+    worth = min(_LEAST_ABSENCE_S / max(job.workers - 1, 1), _LONGEST_HEALTHY_PAUSE_S)
     return max(_BYPASS_S, worth * (job.straggler_wait == "auto")) + _VIEW_CHANGE_S
 
 

@@ -22,7 +22,6 @@ _STAGES_OF_A_STEP = [stage for stage in STAGES if stage not in _STAGES_OF_A_CHAN
 _FAILPOINT_STEPS, _FAILPOINT_SECONDS = 40, 20.0
 # The early bypass starts 3 s after a worker's first step.
 _BYPASS_STARTS_S = 3.5
-_MOST_STALLED = 3
 
 
 class Promise(str, Enum):
@@ -45,8 +44,6 @@ class Fault:
     needs_etcd: bool = False
     skips: bool | None = None
     """If set, it suits only rings that may skip workers, or only those that wait."""
-    stalls: int = 0
-    """The most trainers that the ring must skip at once."""
     needs_workers: int = 0
 
     def suits(self, job: RecordedJob) -> bool:
@@ -54,7 +51,6 @@ class Fault:
             (job.store is StoreKind.ETCD or not self.needs_etcd)
             and (job.topology is not None or not self.needs_lab)
             and self.skips in (None, job.skips)
-            and job.would_skip(self.stalls)
             and job.workers >= self.needs_workers
         )
 
@@ -175,7 +171,7 @@ def stall(scene: Scene, order: Order = Order.STALL) -> str:
 
 
 def stall_several(scene: Scene) -> None:
-    for _ in range(scene.random.randint(1, min(_MOST_STALLED, scene.spare))):
+    for _ in range(scene.random.randint(1, min(3, scene.spare))):
         scene.order(scene.random.choice([Order.STALL, Order.STALL_PART_WAY]), scene.pick()[0])
         scene.linger(0.5)
 
@@ -469,8 +465,8 @@ def _kill_at_fault(stage: str) -> Fault:
     return Fault(partial(kill_at, stage), bound=bound)
 
 
-def _skipping_fault(inject: Callable[[Scene], object], stalls: int = 0) -> Fault:
-    return Fault(inject, Promise.REMOVES_NOBODY, skips=True, stalls=stalls)
+def _skipping_fault(inject: Callable[[Scene], object]) -> Fault:
+    return Fault(inject, Promise.REMOVES_NOBODY, skips=True)
 
 
 FAULTS = {
@@ -491,9 +487,9 @@ FAULTS = {
     "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY, skips=False),
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang, bound=bounds.hung_trainer),
-    "stall": _skipping_fault(stall, stalls=1),
-    "stall-part-way": _skipping_fault(partial(stall, order=Order.STALL_PART_WAY), stalls=1),
-    "stall-several": _skipping_fault(stall_several, _MOST_STALLED),
+    "stall": _skipping_fault(stall),
+    "stall-part-way": _skipping_fault(partial(stall, order=Order.STALL_PART_WAY)),
+    "stall-several": _skipping_fault(stall_several),
     "stall-again": _skipping_fault(stall_again_and_again),
     "kill-while-skipping": Fault(kill_while_skipping, skips=True),
     "leave": Fault(leave, lasts=True),
@@ -504,7 +500,7 @@ FAULTS = {
     "flush": Fault(partial(among, Order.FLUSH, Scene.until_steps), Promise.REMOVES_NOBODY),
     "kill-in-flush": Fault(partial(among, Order.FLUSH, kill_in_a_step)),
     "pause-in-flush": Fault(partial(among, Order.FLUSH, pause), bound=bounds.silence),
-    "stall-in-flush": _skipping_fault(partial(among, Order.FLUSH, stall_several), _MOST_STALLED),
+    "stall-in-flush": _skipping_fault(partial(among, Order.FLUSH, stall_several)),
     "rollback": Fault(
         partial(among, Order.ROLL_BACK, lambda scene: scene.until_steps(15)), Promise.REMOVES_NOBODY
     ),

@@ -22,8 +22,6 @@ from ringsum.launch.process import Process
 _STUCK_AFTER_SECONDS = 120.0
 _POLL_SECONDS = 0.02
 _FEWEST_THAT_SKIP = 3
-LEAST_ABSENCE_S = 6.0
-"""`auto` prices a skip as an absence of this length."""
 
 
 class Stuck(LabError):
@@ -74,12 +72,6 @@ class RecordedJob:
         if self.straggler_wait == "auto":
             return self.workers >= _FEWEST_THAT_SKIP
         return math.isfinite(float(self.straggler_wait))
-
-    def would_skip(self, stalled: int) -> bool:
-        """`auto` waits a tenth of `step_timeout` at most, or for good. One more may abstain."""
-        stalled = min(stalled, (self.workers - 1) // 2)
-        wait = LEAST_ABSENCE_S * stalled / max(self.workers - stalled - 1, 1)
-        return self.straggler_wait != "auto" or wait <= self.step_timeout / 10
 
 
 class Scene:

@@ -27,7 +27,7 @@ def draw(seed):
     )
     join |= dice.choice(
         [
-            dict(straggler_wait="inf" if workers < 34 else "auto"),
+            {} if workers < 34 else dict(straggler_wait="auto"),
             dict(straggler_wait=0.05),
             dict(straggler_wait=0.2),
         ]

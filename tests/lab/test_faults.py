@@ -19,7 +19,6 @@ from support import needs_root
 
 LOOPBACK = RecordedJob(workers=5, topology=None, bad_input=0.1)
 SKIPPING = replace(LOOPBACK, straggler_wait=0.1, step_timeout=600)
-WAITING = replace(LOOPBACK, straggler_wait="inf")
 LAB = RecordedJob(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
 EVENTFUL = {"flushes": 0.15, "absences": 0.1}
 SCHEDULES = ["flat", "nested", "direct"]
@@ -141,7 +140,7 @@ def test_a_job_that_is_run_again_or_resumed_on_other_workers_breaks_no_promise(
 
 
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
-    survive(WAITING, ["brief-pause", "slow-compute"], tmp_path)
+    survive(replace(LOOPBACK, straggler_wait=None), ["brief-pause", "slow-compute"], tmp_path)
 
 
 def test_garbage_and_idle_connections_stop_no_worker(tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ from ringsum.launch.process import Process
 # Far above every bound on recovery, so that a busy machine alone never reaches it.
 _STUCK_AFTER_SECONDS = 120.0
 _POLL_SECONDS = 0.02
-_FEWEST_THAT_SKIP = 3
+_FEWEST_THAT_SKIP, _FEWEST_THAT_SKIP_UNASKED = 3, 34
 
 
 class Stuck(LabError):
@@ -61,7 +61,8 @@ class RecordedJob:
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
-    straggler_wait: float | str = "auto"
+    straggler_wait: float | str | None = "auto"
+    """None leaves it to `join`."""
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
     program: str = workload.__name__
@@ -69,6 +70,8 @@ class RecordedJob:
 
     @property
     def skips(self) -> bool:
+        if self.straggler_wait is None:
+            return self.workers >= _FEWEST_THAT_SKIP_UNASKED
         if self.straggler_wait == "auto":
             return self.workers >= _FEWEST_THAT_SKIP
         return math.isfinite(float(self.straggler_wait))
@@ -103,9 +106,10 @@ class Scene:
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
             "RINGSUM_HEARTBEAT_TIMEOUT": str(job.heartbeat_timeout),
             "RINGSUM_STEP_TIMEOUT": str(job.step_timeout),
-            "RINGSUM_STRAGGLER_WAIT": str(job.straggler_wait),
             "OMP_NUM_THREADS": "1",
         }
+        if job.straggler_wait is not None:
+            env["RINGSUM_STRAGGLER_WAIT"] = str(job.straggler_wait)
         with ExitStack() as stack:
             self._log = stack.enter_context((folder / record.LOG).open("w", buffering=1))
             fleet = Fleet(

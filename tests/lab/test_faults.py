@@ -148,7 +148,7 @@ def test_garbage_and_idle_connections_stop_no_worker(tmp_path: Path) -> None:
 
 
 def test_a_hung_trainer_is_named_and_evicted_after_step_timeout(tmp_path: Path) -> None:
-    (hang,) = survive(LOOPBACK, ["hang"], tmp_path).recoveries
+    (hang,) = survive(replace(LOOPBACK, straggler_wait=None), ["hang"], tmp_path).recoveries
     (hung,) = hang.victims
     assert hang.removed == {hung} and hang.longest_wait > 0.9 * LOOPBACK.step_timeout
     assert f"waiting for the gradient of {hung}" in (tmp_path / "log.txt").read_text()

@@ -364,9 +364,15 @@ mod tests {
     }
 
     #[test]
+    fn one_round_that_is_held_up_briefly_is_not_worth_a_probe() {
+        assert_eq!(probes(|round| (round == 25).then_some(SECOND / 2)), []);
+        assert_eq!(probes(|round| (round >= 25).then_some(SECOND / 2))[0], 26);
+    }
+
+    #[test]
     fn a_bottleneck_that_gets_much_worse_is_looked_into_at_once() {
         let delay = |round| Some(if round < 25 { SECOND / 2 } else { 5 * SECOND });
-        assert_eq!(probes(delay)[..2], [0, 25]);
+        assert_eq!(probes(delay)[..2], [1, 25]);
     }
 
     #[test]
@@ -449,6 +455,17 @@ mod tests {
         link.note_carried(USUAL as f32 / 8.0, SECOND);
         link.measured(USUAL / 3.0, Some(USUAL), SECOND);
         assert!(link.is_slow());
+    }
+
+    /// Both pairs of rates are from healthy links of 10 Mbit/s. Buffers flatter what a round carried.
+    #[test]
+    fn one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried() {
+        for (rate, usual_rate) in [(4.6e6, 9e6), (6.4e6, 12.9e6)] {
+            let mut link = SlowLink::default();
+            link.note_carried(20e6 / 8.0, SECOND);
+            link.measured(rate, Some(usual_rate), SECOND);
+            assert!(!link.is_slow());
+        }
     }
 
     #[test]

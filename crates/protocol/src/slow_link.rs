@@ -22,8 +22,9 @@ const HEALTHY_ABOVE: f64 = 0.75;
 /// Above this share a healthy neighbour's probe may have been disturbed, so it takes two, a few rounds
 /// apart at most. None will do if the verdict may end a job in lockstep, or a worker with no state.
 const SURELY_SLOW_BELOW: f64 = 0.25;
-/// No probe of a healthy link comes to so small a share of what it has carried in a round.
-const FALLEN_BELOW: f64 = 0.5;
+/// No probe of a healthy link comes to so small a share of what it has carried in a round. One may
+/// come to half, since it shares its partners with the probes that it is compared with.
+const FALLEN_BELOW: f64 = 0.4;
 /// Buffers and bursts hold about this much, which a short round's bytes may owe their speed to.
 const BUFFERED: Duration = Duration::from_millis(100);
 const DOUBT_LASTS: Duration = Duration::from_secs(10);
@@ -51,8 +52,6 @@ pub struct SlowLink {
     least_rate: f64,
     /// The highest rate that ours has kept up for a whole round.
     carried_rate: f64,
-    /// It came near that in the last round too, so a delay is likelier chance than a new fault.
-    has_kept_pace: bool,
     /// What our flows have added to rounds since the last probe.
     delays: Duration,
     inquiry: Option<Inquiry>,
@@ -110,6 +109,10 @@ struct Finding {
     is_middling: bool,
     /// And when it was measured.
     usual_rate: Option<(f64, Duration)>,
+    /// What we were found slow at.
+    first_rate: f64,
+    /// Its last probe was far above that, so the fault may be over, and the whole network slower.
+    has_risen: bool,
     /// Its last probe was below `least_rate`, so a comparison would tell nothing.
     is_hopeless: bool,
     least_rate: f64,
@@ -182,7 +185,6 @@ impl SlowLink {
     /// Our flows of a whole round came to these `bytes`, and we were ready after this `time`.
     pub fn note_carried(&mut self, bytes: f32, time: Duration) {
         let rate = 8.0 * f64::from(bytes) / (time + BUFFERED).as_secs_f64();
-        self.has_kept_pace = rate >= HEALTHY_ABOVE * self.carried_rate;
         self.carried_rate = self.carried_rate.max(rate);
     }
 
@@ -204,8 +206,7 @@ impl SlowLink {
             return false;
         }
         self.delays = self.delays.saturating_add(delay);
-        let is_worth_it = !self.has_kept_pace || self.delays >= PROBE_COST;
-        let is_due = is_worth_it
+        let is_due = self.delays >= PROBE_COST
             && self.inquiry.as_ref().is_none_or(|last| match last.has_cleared_us {
                 true => self.delays >= INQUIRE_EVERY || delay / 2 >= last.delay,
                 false => now >= last.began + RETEST_EVERY,
@@ -229,7 +230,7 @@ impl SlowLink {
                 Some(..SURELY_SLOW_BELOW) => true,
                 Some(SURELY_SLOW_BELOW..SLOW_BELOW) if !self.is_fatal => {
                     let last = self.doubted.replace((round, now));
-                    rate < FALLEN_BELOW * self.carried_rate
+                    rate < FALLEN_BELOW * self.carried_rate.min(usual_rate.unwrap_or_default())
                         || last
                             .is_some_and(|(then, at)| round <= then + 2 || now < at + DOUBT_LASTS)
                 }
@@ -250,6 +251,8 @@ impl SlowLink {
                 is_hopeless: rate < least_rate,
                 least_rate,
                 usual_rate: compared,
+                first_rate: rate,
+                has_risen: false,
                 tested: now,
                 passes: 0,
                 passes_needed,
@@ -258,6 +261,7 @@ impl SlowLink {
             return usual_rate.or(Some(least_rate));
         };
         (finding.usual_rate, finding.tested) = (compared.or(finding.usual_rate), now);
+        finding.has_risen = finding.first_rate < SURELY_SLOW_BELOW * rate;
         let was_hopeless = std::mem::replace(&mut finding.is_hopeless, rate < finding.least_rate);
         let usual_rate = match finding.usual_rate {
             Some((usual_rate, _)) => usual_rate,
@@ -267,7 +271,7 @@ impl SlowLink {
         };
         finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
         finding.has_eased = rate >= SURELY_SLOW_BELOW * usual_rate;
-        finding.is_middling = (SLOW_BELOW..HEALTHY_ABOVE).contains(&(rate / usual_rate));
+        finding.is_middling = (FALLEN_BELOW..HEALTHY_ABOVE).contains(&(rate / usual_rate));
         if finding.passes >= finding.passes_needed {
             (self.recovered, self.finding) = (Some((now, finding.passes)), None);
         }
@@ -316,12 +320,13 @@ impl SlowLink {
         let has_failed =
             finding.is_hopeless || (finding.passes == 0 && finding.usual_rate.is_some());
         let lasted = if has_failed { now - finding.since } else { Duration::ZERO };
-        let kept = |at: Duration| match finding.is_middling {
+        let kept = |at: Duration| match finding.is_middling || (finding.has_risen && has_failed) {
             true => (at - finding.since).clamp(LONGEST_RETEST, USUAL_RATE_KEPT),
             false => USUAL_RATE_KEPT,
         };
         let knows_usual = finding.usual_rate.is_some_and(|(_, at)| now < at + kept(at));
-        let probe = if knows_usual || (finding.is_hopeless && lasted < USUAL_RATE_KEPT) {
+        let is_hopeless = finding.is_hopeless && !finding.has_risen;
+        let probe = if knows_usual || (is_hopeless && lasted < USUAL_RATE_KEPT) {
             Probe::OurLink
         } else {
             Probe::BothLinks

@@ -294,9 +294,7 @@ fn a_link_that_stays_slow_costs_the_ring_few_comparisons() {
     assert!(is_slow && seconds.len() <= 7, "{seconds:?}");
 }
 
-/// A known issue: see journal/bugs/a-healed-link-is-held-to-an-old-rate.md.
 #[test]
-#[should_panic(expected = "it is still out")]
 fn a_link_is_cleared_once_it_is_as_fast_as_the_others_have_become() {
     let (_, is_slow) = comparisons(1.0, 2.5);
     assert!(!is_slow, "it is still out after ten minutes");

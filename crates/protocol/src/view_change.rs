@@ -524,7 +524,7 @@ mod tests {
     }
 
     #[test]
-    fn many_that_are_overdue_are_bypassed_before_the_timeout_only_if_they_share_a_rack() {
+    fn many_that_are_overdue_are_waited_for_as_long_as_they_are_worth_whatever_their_racks() {
         let wrote = [16, 8].map(|rack_size| {
             let mut view = ring_of(64);
             for (rank, member) in view.members.iter_mut().enumerate() {
@@ -536,7 +536,7 @@ mod tests {
             });
             turns.into_iter().find(|&(_, may_write)| may_write).unwrap().0
         });
-        assert_eq!(wrote, [Duration::from_secs(2) + SETTLE, TIMEOUT + SETTLE]);
+        assert_eq!(wrote, [Duration::from_secs(2) + SETTLE; 2]);
     }
 
     /// A third of the ring is blocked for 6 s. Then all but one of the rest are back.

@@ -6,7 +6,6 @@ from contextlib import suppress
 
 import numpy as np
 import ringsum
-from open_bugs import is_open
 from threaded_job import Job, crash
 
 SHAPES, ONES = {"w": (8,)}, {"w": np.ones(8, np.float32)}
@@ -57,7 +56,6 @@ def goes_on_during_a_restart(job):
         at_the_end.set()
 
 
-@is_open("a-restart-makes-the-job-wait-for-a-hung-worker")
 def test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts(tmp_path_factory):
     goes_on = None
     while goes_on is None:

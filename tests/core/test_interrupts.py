@@ -6,7 +6,8 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from concurrent import futures
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -324,6 +325,31 @@ def test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_
     assert isinstance(stale.exception(timeout=60), ringsum.StaleGradient)
     assert loaded == [b"model"]
     assert seen(spoilt.allreduce(filled(1))) == seen(steps[0].result()) == (1, [[3.0] * 4] * 2)
+
+
+def test_a_copy_that_was_asked_for_in_a_stopped_ring_comes_once_that_goes_on(job: Job) -> None:
+    weights = np.ones((3, 1000), np.float32)
+    spoilt, *others = rings = job.each(
+        range(3), lambda i: job.join(f"w{i}", SHAPES, workers=3, state=[weights[i]])
+    )
+    job.each(rings, lambda ring: ring.allreduce(filled(0)))
+    weights[0] = 0
+
+    def step(ring: ringsum.Ring) -> None:
+        while ring.next_step < 2:
+            with suppress(ringsum.StepAborted, ringsum.StaleGradient):
+                list(ring.catch_up())
+                ring.allreduce(filled(1))
+
+    address = job.coordinator.url.split("//")[1]
+    job.coordinator.close()
+    spoilt.cancel()
+    with pytest.raises(ringsum.Cancelled):
+        spoilt.take_copy()
+    steps = [job.start(step, ring) for ring in [*others, spoilt]]
+    futures.wait(steps[-1:], timeout=4)  # Long enough for the stopped ring to give a copy.
+    job.coordinator = ringsum.Coordinator(address)
+    assert [each.exception(60) for each in steps] == [None] * 3 and weights.all()
 
 
 def test_a_checkpoint_is_refused_while_an_interrupted_call_has_left_half_a_copy(

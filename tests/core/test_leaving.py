@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from concurrent import futures
 from typing import Any
 
 import numpy as np
@@ -47,6 +48,23 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     job.step(rings)
     job.step(others)
     assert_they_leave(job, others, [leaver])
+
+
+def test_the_only_member_stays_until_those_that_it_went_on_without_are_back(job: Job) -> None:
+    leaver, *others = rings = job.found(3, min_workers=1, step_timeout=2)
+    job.step(rings)
+    job.step([leaver])
+    leaving = job.start(leaver.leave, 120)
+    with pytest.raises(futures.TimeoutError):
+        leaving.result(1)
+
+    def come_back(ring: ringsum.Ring) -> None:
+        while not leaving.done():
+            list(ring.catch_up())
+            ring.allreduce(gradient(SHAPES, ring.next_step))
+
+    job.each(others, come_back)
+    assert leaving.result() and not any(ring.write_offs for ring in rings)
 
 
 def test_a_skipped_worker_leaves_with_its_residual(job: Job) -> None:

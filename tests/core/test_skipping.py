@@ -207,6 +207,19 @@ def test_by_default_four_workers_wait_for_one_that_evaluates_though_it_can_catch
     job.each(job.found(4), train)
 
 
+@pytest.mark.parametrize("all_abstain", [False, True])
+def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, all_abstain):
+    def step(ring: ringsum.Ring, abstains: bool = False) -> ringsum.Step:
+        list(ring.catch_up())
+        return ring.begin().finish() if abstains else ring.allreduce(gradient_of(ring))
+
+    *others, hung = rings = job.found(3, straggler_wait="auto", step_timeout=25)
+    job.each(rings, step)
+    if all_abstain:
+        job.each(rings, lambda ring: step(ring, abstains=True))
+    assert job.each(others, step)[0].skipped == (hung.name,)
+
+
 def test_a_ring_of_34_skips_by_default(job: Job) -> None:
     rings = job.found(34, {"g": (100,)}, heartbeat_timeout=60)
     job.step(rings)

@@ -52,6 +52,8 @@ pub struct Reports {
     pub suspicions: Suspicions,
     /// Members whose watch groups miss their heartbeats. That is void for one that reports.
     pub overdue: MemberSet,
+    /// Members that are slow to report, and have a neighbour which has yet to find them silent.
+    pub vouched: MemberSet,
     /// Members that know that they were lately paused, or that most of their links were cut or lossy.
     pub lapsed: MemberSet,
     /// Members at a partition that have seen its other end's report. One that is deaf never does.
@@ -102,7 +104,7 @@ impl Reports {
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         grew |= other.answered.is_some_and(|answered| self.note_answered(answered));
         grew |= self.want(other.wanted) | self.note_store(other.store);
-        grew |= self.leaving.merge(&other.leaving);
+        grew |= self.leaving.merge(&other.leaving) | self.vouched.merge(&other.vouched);
         grew |= self.newborn.merge(&other.newborn) | self.ended.merge(&other.ended);
         grew |= self.without_gradient.merge(&other.without_gradient);
         for (&report, members) in &other.reports {
@@ -206,6 +208,7 @@ impl Reports {
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
             && self.leaving.fits(members)
+            && self.vouched.fits(members)
             && self.newborn.fits(members)
             && self.ended.fits(members)
             && self.without_gradient.fits(members)

@@ -160,6 +160,24 @@ impl ViewChange {
         now >= first.1 + 2 * HEAD_START
     }
 
+    /// Our links to these members will show whether they are silent, so nobody need guess it. That
+    /// is said only of those whose reports are late, or it would be news in every view change.
+    pub fn vouch_for(
+        &mut self,
+        linked: impl Iterator<Item = usize>,
+        now: Duration,
+        heartbeat_timeout: Duration,
+    ) {
+        let wait = heartbeat_timeout / self.stretch / 16;
+        if self.suspected_since.is_some_and(|since| now >= since + wait) {
+            let missing = self.reports.missing(self.members);
+            if missing.len() > 0 {
+                let late = linked.filter(|&rank| missing.contains(rank)).collect();
+                self.gossip.has_news |= self.reports.vouched.merge(&late);
+            }
+        }
+    }
+
     /// Notes the time at which the reports became as full as they are likely to get.
     pub fn observe(&mut self, view: &View, now: Duration, heartbeat_timeout: Duration) {
         if self.reports.suspicions.standing().next().is_some() {
@@ -168,10 +186,12 @@ impl ViewChange {
         if !self.reports.denials.is_empty() {
             self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
-        let is_full = self.may_bypass(&self.reports.missing(self.members), view, now);
+        let missing = self.reports.missing(self.members);
+        let is_full = self.may_bypass(&missing, view, now);
         // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
         let is_late = now >= self.stopped_at + heartbeat_timeout
-            || self.suspected_since.is_some_and(|since| now >= since + heartbeat_timeout / 4);
+            || (self.suspected_since.is_some_and(|since| now >= since + heartbeat_timeout / 4)
+                && missing.iter().all(|rank| !self.reports.vouched.contains(rank)));
         if is_late || is_full {
             self.complete_since.get_or_insert(now);
         }
@@ -216,11 +236,9 @@ impl ViewChange {
         }
     }
 
-    /// Whether we need not wait for these: all are overdue, and they are few, or one machine's. One
-    /// rack's are first waited for as long as their gradients are worth.
+    /// Whether we need not wait for these: all are overdue, and they are few, or one machine's. Any
+    /// others are first waited for as long as their gradients are worth.
     fn may_bypass(&self, missing: &MemberSet, view: &View, now: Duration) -> bool {
-        let rack = |rank: usize| &view.members[rank].worker.rack;
-        let other_rack = missing.iter().map(rack).find(|&it| it != rack(self.me));
         let patience =
             Stakes { members: self.members, ..Stakes::default() }.patience(missing.len());
         let machine = |rank: usize| view.members[rank].worker.address.ip();
@@ -228,8 +246,7 @@ impl ViewChange {
         missing.iter().all(|rank| self.reports.overdue.contains(rank))
             && (missing.len() <= (self.members * MOST_BYPASSED_PERCENT / 100).max(1)
                 || missing.iter().all(|rank| Some(machine(rank)) == other_machine)
-                || (now >= self.stopped_at + patience * self.stretch
-                    && missing.iter().all(|rank| Some(rack(rank)) == other_rack)))
+                || now >= self.stopped_at + patience * self.stretch)
     }
 
     fn is_healing(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
@@ -239,12 +256,15 @@ impl ViewChange {
             || self.reports.partitions(|member| !gone.contains(member)).next().is_some();
         // One that was cut off suspects all that it lost, and may be heard before it hears them again.
         let suspicions = &self.reports.suspicions;
-        let is_back = self.reports.lapsed.len() > 0
-            && (self.returned.len() > 0 || suspicions.len() > suspicions.standing().count());
+        let (lapsed, has_mended) =
+            (&self.reports.lapsed, suspicions.len() > suspicions.standing().count());
+        let is_back = lapsed.len() > 0 && (self.returned.len() > 0 || has_mended);
+        // Once some links have mended, the rest are likely to.
+        let hears_again = |rank| lapsed.contains(rank) && self.reports.hearing.contains(rank);
+        let is_mending = has_mended || self.returned.iter().any(hears_again);
+        let may_mend = if is_mending { is_cut } else { (0..self.members).any(is_unheard) };
         (self.heals_until.is_some_and(|until| now < until) && is_cut)
-            || (is_back
-                && now < self.stopped_at + heartbeat_timeout
-                && (0..self.members).any(is_unheard))
+            || (is_back && may_mend && now < self.stopped_at + heartbeat_timeout)
             || (self.denials_until.is_some_and(|until| now < until) && (is_cut || gone.len() > 0))
     }
 

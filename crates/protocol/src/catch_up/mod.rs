@@ -221,7 +221,8 @@ impl<S: Kept> CatchUp<S> {
     pub fn snapshot_wanted(&self, worker: &Consensus) -> Option<u64> {
         let is_of_use = !self.is_admitted_first() || worker.rank().is_some();
         let is_named = self.unchecked_namesake(worker.view()).is_none();
-        (self.needs_snapshot() && is_of_use && is_named).then_some(self.useless_before)
+        (self.needs_snapshot() && is_of_use && is_named && worker.has_way_for_snapshot())
+            .then(|| self.useless_before.max(worker.position().round))
     }
 
     /// Whether the ring is to admit us, and wait while we fetch a snapshot of its very first round.

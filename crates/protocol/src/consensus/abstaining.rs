@@ -12,7 +12,7 @@ use crate::skipping::{
     Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role, StragglerWait,
     Waiting,
 };
-use crate::view::{Reason, View};
+use crate::view::Reason;
 use crate::worth::Stakes;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
@@ -30,8 +30,10 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
-    /// The round after the last one from which a member was evicted as idle.
-    after_timeout: Option<u64>,
+    /// The round before the last had most members' gradients.
+    was_weighed: bool,
+    /// So has this one probably, and it has waited longer for our caller than a loader takes to start.
+    is_long_awaited: bool,
     /// Our caller has asked for the rounds that it missed, and so can get back in step.
     catches_up: bool,
     /// And it can load a model, so that no absence is too long for it.
@@ -105,8 +107,10 @@ impl Consensus {
     pub fn set_can_abstain(&mut self, can_abstain: bool) {
         // A small ring skips only in a run of steps, and not while its loaders start.
         let participation = &self.skipping.participation;
-        let consents =
-            participation.is_weighed || participation.is_resting() || !self.needs_consent();
+        let consents = participation.is_weighed
+            || participation.is_resting()
+            || self.skipping.is_long_awaited
+            || !self.needs_consent();
         self.skipping.participation.can_abstain = can_abstain && consents;
     }
 
@@ -184,7 +188,6 @@ impl Consensus {
             setting: self.timing.straggler_wait,
             stakes: self.stakes(),
             step_timeout: self.timing.step_timeout,
-            follows_a_timeout: self.skipping.after_timeout == Some(self.generation().round),
         }
     }
 
@@ -194,6 +197,8 @@ impl Consensus {
         {
             self.hear_cutoff(generation, cutoff);
         }
+        self.skipping.is_long_awaited |=
+            self.skipping.was_weighed && self.waited_for_us(now) >= self.timing.step_timeout / 10;
         let idle_for = self.skipping.participation.idle_for();
         if self.role() == Role::Abstains && idle_for >= self.timing.step_timeout {
             return self.excuse(Reason::Idle, now);
@@ -339,6 +344,8 @@ impl Consensus {
         summary: Option<&Summary>,
         now: Duration,
     ) -> MemberSet {
+        self.skipping.was_weighed = self.skipping.participation.is_weighed;
+        self.skipping.is_long_awaited = false;
         summary.inspect(|summary| self.weigh_our_trainer(summary, now));
         let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
         let skipped = attendance.cutoff.skipped.take().expect("we were ready");
@@ -374,11 +381,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn begin_attendance(&mut self, last: &View, was_outside: bool, now: Duration) {
-        let mut idle = self.view.absent.iter().filter(|it| it.reason == Reason::Idle);
-        if idle.any(|it| last.rank_of(it.worker.incarnation).is_some()) {
-            self.skipping.after_timeout = Some(self.view.start.round + 1);
-        }
+    pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
         self.open_attendance(Generation { round: self.view.start.round, restarts: 0 });
         let skipping = &mut self.skipping;
         skipping.participation.enter_view(was_outside, now);

@@ -94,13 +94,17 @@ impl Consensus {
     /// A member can take a snapshot only from the start of its ring. If this ring has gone beyond
     /// that, or may yet without our caller, ends it and returns false.
     pub fn make_way_for_snapshot(&mut self, now: Duration) -> bool {
-        let has_moved =
-            self.position.round > self.view.start.round || self.role() == Role::Abstains;
-        let must_wait = self.rank().is_some() && (has_moved || self.progress != Progress::Partial);
-        if must_wait {
+        let has_way = self.has_way_for_snapshot();
+        if !has_way {
             self.stop(now);
         }
-        !must_wait
+        has_way
+    }
+
+    pub(crate) fn has_way_for_snapshot(&self) -> bool {
+        let has_moved =
+            self.position.round > self.view.start.round || self.role() == Role::Abstains;
+        self.rank().is_none() || (!has_moved && self.progress == Progress::Partial)
     }
 
     /// Asks to be evicted from the next ring.
@@ -327,6 +331,8 @@ impl Consensus {
         if reports.partitions(|rank| reporters.contains(rank)).flatten().any(|r| r == self.rank) {
             change.gossip.has_news |= reports.hearing.insert(self.rank);
         }
+        let linked = self.detector.linked().filter_map(|peer| self.view.rank_of(peer));
+        change.vouch_for(linked.filter(|it| self.neighbours.contains(it)), now, heartbeat_timeout);
         change.observe(&self.view, now, heartbeat_timeout);
 
         let active = !change.is_winding_down() && !change.is_spreading(now);
@@ -492,7 +498,7 @@ impl Consensus {
             self.detector.overload.expect_from(view.members.len());
         }
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
-        self.begin_attendance(&last, was_outside, now);
+        self.begin_attendance(was_outside, now);
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
         self.join_watch_group(now);
         if self.residual_norm() != 0.0 {

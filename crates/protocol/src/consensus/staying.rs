@@ -2,6 +2,7 @@
 //!
 //! It counts towards `min_workers` though it adds no gradient, so the others go on stepping. Votes
 //! count the leavers, so those that leave together stay together, and if all leave, none stays.
+//! But a minority that has gone on without the rest does not take the job with it if it can help that.
 
 use std::time::Duration;
 
@@ -24,13 +25,27 @@ pub(super) struct Stay {
 impl Consensus {
     /// Whether we want to leave, but hold back our flush since the others could not step without us.
     pub fn is_needed(&self) -> bool {
-        self.stay.until.is_some() && self.are_too_few(self.stayers())
+        self.stay.until.is_some() && (self.are_too_few(self.stayers()) || self.is_the_last())
+    }
+
+    /// Whether we want to leave, and take part in no round until an absent worker has come for the
+    /// latest steps.
+    pub fn awaits_heirs(&self) -> bool {
+        self.stay.until.is_some() && self.is_the_last()
+    }
+
+    /// Whether all of a ring are leaving that has gone on without half of the job, or more.
+    fn is_the_last(&self) -> bool {
+        let (members, absent) = (self.view.members.len(), &self.view.absent);
+        self.rank().is_some()
+            && self.stay.leavers.unwrap_or(0).max(1) >= members
+            && absent.iter().filter(|it| it.reason.may_return()).count() >= members
     }
 
     /// Whether we have left behind members that want to go on, and cannot.
     pub fn has_left_too_few(&self) -> bool {
         let others = self.stay.left_behind;
-        self.are_too_few(others) || (others > 0 && self.view.is_short())
+        self.are_too_few(others) || (others > 0 && self.view.is_short()) || self.is_the_last()
     }
 
     /// The members that go on once the leavers have gone. A ring that cannot step has none.

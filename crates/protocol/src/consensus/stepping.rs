@@ -147,7 +147,8 @@ impl Consensus {
 
     /// Between two rounds, a view change wastes no work.
     fn stop_for_proposals(&mut self, now: Duration) {
-        if !self.proposals.is_empty() && self.handed_in.is_none() && self.store_is_up {
+        let is_between = self.handed_in.is_none() || self.awaits_heirs();
+        if !self.proposals.is_empty() && is_between && self.store_is_up {
             self.stop(now);
         }
     }

@@ -270,6 +270,11 @@ impl Detector {
         late.map(|(rank, ..)| rank).collect()
     }
 
+    /// The peers that we will find silent, if they are.
+    pub fn linked(&self) -> impl Iterator<Item = Incarnation> {
+        self.links.keys().copied()
+    }
+
     /// The peers that have been quiet for longer than any pause between pings.
     pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
         self.silent_for(2 * LONGEST_PING_INTERVAL)

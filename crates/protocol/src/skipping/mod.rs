@@ -40,23 +40,16 @@ pub struct Waiting {
     pub setting: StragglerWait,
     pub stakes: Stakes,
     pub step_timeout: Duration,
-    /// The round before this one waited for members until they were evicted.
-    pub follows_a_timeout: bool,
 }
 
 impl Waiting {
-    /// For so many `late` members, besides those that have `abstained` already. If that comes near
-    /// `step_timeout`, to skip them would only put off the eviction that the user has asked for.
-    ///
-    /// But whatever hung one script may have hung another that had already handed in, which shows
-    /// only a round later. That round must not cost a second `step_timeout`.
+    /// For so many `late` members, besides those that have `abstained` already. It stays well under
+    /// `step_timeout`, which several such waits and an eviction must all fit into.
     pub fn duration(self, late: usize, abstained: usize) -> Duration {
-        let patience = self.without(abstained).patience(late);
         let longest = (self.step_timeout / 10).max(self.stakes.noise());
         match self.setting {
             StragglerWait::After(wait) => wait,
-            _ if patience > longest && !self.follows_a_timeout => Duration::MAX,
-            _ => patience.min(longest),
+            _ => self.without(abstained).patience(late).min(longest),
         }
     }
 

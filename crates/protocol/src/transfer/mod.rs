@@ -169,6 +169,12 @@ impl Call {
         self.ended.is_none_or(|ended| now < ended + RETRIED_WITHIN)
     }
 
+    /// Whether the ring has come to `round` by skipping this caller. Any other may have had one
+    /// round, and have handed in the next, since it last waited.
+    fn is_left_behind(&self, round: u64) -> bool {
+        self.seen.round + 2 < round
+    }
+
     fn is_stuck(&self, context: &Context) -> bool {
         context.position.round == self.seen.round
             && (context.is_blocked || self.awaits_member || context.now >= self.since + STUCK_AFTER)
@@ -266,9 +272,11 @@ impl Transfer {
         self.joiner.is_none() && !has_mail && self.donor.is_idle()
     }
 
-    /// Whether a copy is under way, to or from this worker.
-    pub fn needs_caller(&self) -> bool {
-        self.joiner.is_some() || self.donor.needs_caller()
+    /// Whether a copy is under way to this worker, or from a caller that is there to make it. One
+    /// that stays away may hang, and the copy then does without it.
+    pub fn occupies_caller(&self, now: Duration) -> bool {
+        let is_here = self.call.as_ref().is_some_and(|call| call.is_recent(now));
+        self.joiner.is_some() || (is_here && self.donor.needs_caller())
     }
 
     /// Whether the ring should keep its steps for a joiner.
@@ -399,8 +407,9 @@ impl Transfer {
         let call = self.call.as_ref().filter(|call| call.ended.is_none());
         let is_stuck = call.is_some_and(|call| call.is_stuck(context));
         // A caller that is being skipped may take long to reach a round that a joiner could use.
-        // Any other may have had one round, and have handed in the next, since it last waited.
-        let is_late = self.call.as_ref().is_some_and(|c| c.seen.round + 2 < context.position.round);
+        let is_late =
+            self.call.as_ref().is_some_and(|it| it.is_left_behind(context.position.round));
+        let away = self.call.as_ref().filter(|call| is_late && !call.is_recent(context.now));
         // A caller that polls is in a call only for moments, but is soon back.
         let polls = |call: &&Call| call.is_recent(context.now) && call.is_stuck(context);
         let call_or_poll = call.or(self.call.as_ref().filter(polls));
@@ -413,6 +422,11 @@ impl Transfer {
             Request::Offer { if_stuck: true, .. } if !is_stuck => Response::Away,
             Request::Offer { wish, .. } => return self.donor.offer(from, wish, call, context),
             Request::Chunk { as_relay: true, .. } => Response::Lacking,
+            Request::Chunk { round, .. } | Request::Digests { round, .. }
+                if away.is_some_and(|call| call.seen.round < round) =>
+            {
+                Response::Lacking
+            }
             Request::Chunk { id, round, index, .. } => {
                 return self.donor.chunk((id, round, index), call_or_poll, context);
             }

@@ -263,6 +263,10 @@ impl<B: Backend> Worker<B> {
         let is_awaited = || self.catch_up.trouble().is_some();
         let round = self.catch_up.target().round;
         self.inquiry.advance(&mut self.consensus, is_awaited, round, &mut self.outbox, now);
+        // The call that asked for one may have been given up.
+        if self.catch_up.needs_snapshot() {
+            self.consensus.make_way_for_snapshot(now);
+        }
         self.report_on_caller(now);
         self.advance_gatherer(now);
         self.advance_consensus(now)?;
@@ -275,7 +279,7 @@ impl<B: Backend> Worker<B> {
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
         if self.settling.is_done() && !self.watchdog.has_work_out() {
             // A gradient from a model that is about to be replaced must not leave.
-            let is_usable = !self.catch_up.needs_snapshot();
+            let is_usable = !self.catch_up.needs_snapshot() && !self.consensus.awaits_heirs();
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
             self.exchange.start(&mut self.consensus, submission, &self.backend, now);
         }
@@ -298,7 +302,8 @@ impl<B: Backend> Worker<B> {
             self.consensus.run_out_of_room(now);
         }
         // A small ring that ran on without its donor could leave the copy too old to be of use.
-        let is_donor = self.consensus.needs_consent() && self.snapshots.machine.needs_caller();
+        let is_donor =
+            self.consensus.needs_consent() && self.snapshots.machine.occupies_caller(now);
         self.consensus.set_can_abstain(has_room && self.is_caught_up() && !is_donor);
     }
 

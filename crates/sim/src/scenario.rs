@@ -191,11 +191,10 @@ impl Scenario {
         !self.sickness.trainers.is_empty() || !self.sickness.links.is_empty()
     }
 
-    /// Documented: the longest that a slow trainer goes without a gradient that counts. And
-    /// `step_timeout` may be long here, which a joiner waits out if all its donors are leaving.
+    /// Documented: the longest that a slow trainer goes without a gradient that counts.
     pub fn longest_convalescence(&self) -> Duration {
         let others = if self.sickness.repeats_work { 100 } else { self.quorum.workers.min(100) };
-        (3 * others as u32 * self.compute).max(self.timing.step_timeout) * u32::from(self.is_sick())
+        3 * others as u32 * self.compute * u32::from(self.is_sick())
     }
 
     /// How long a worker may take to give up on a thread.

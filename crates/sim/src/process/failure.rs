@@ -60,10 +60,13 @@ impl Process {
                 members.all(|it| it == self.id() || self.calls.unanswered.contains(&it))
                     || self.calls.silences >= ENOUGH_SILENCES
             }
-            Cause::LastRoundLost => view.members.iter().all(|member| {
-                let member = member.worker.incarnation;
-                !env.is_alive(member) || env.hosts[host_of(member)].round < view.start.round
-            }),
+            Cause::LastRoundLost => {
+                let members = view.members.iter().map(|member| &member.worker);
+                members.chain(view.absent.iter().map(|it| &it.worker)).all(|worker| {
+                    let worker = worker.incarnation;
+                    !env.is_alive(worker) || env.hosts[host_of(worker)].round < view.start.round
+                })
+            }
             Cause::NoDonor => env.now() >= self.started + env.scenario.join_timeout,
         }
     }

@@ -90,6 +90,8 @@ def only_sound_gradients(history: History) -> Iterator[str]:
 def nobody_starves(history: History) -> Iterator[str]:
     """Of the gradients that a worker hands in while it is not behind, few in a row are skipped."""
     most_tries = _MOST_TRIES_FOR_A_MEMBER * len(history.runs)
+    if any(entry["kind"] == "begin" for entry in history.faults):
+        most_tries = _MOST_SKIPPED_IN_A_ROW  # None of the nemesis's faults leaves a worker slow.
     for worker, run in history.all_runs():
         took: list[float] = []
         began = run[0]["time"]

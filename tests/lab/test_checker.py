@@ -352,13 +352,6 @@ def test_one_slow_flush_excuses_no_recovery() -> None:
     assert _usual_healthy_flush([], [(time, flush) for time in (0, 1, 31, 33)]) == 2
 
 
-def test_with_no_healthy_flush_the_quickest_of_several_is_the_measure() -> None:
-    flush: Any = SimpleNamespace(is_flush=True)
-    faults = [{"kind": "begin", "time": 0}]
-    assert _usual_healthy_flush(faults, [(time, flush) for time in (0, 1, 31, 33)]) == 1
-    assert _usual_healthy_flush(faults, [(time, flush) for time in (0, 30)]) == 0
-
-
 @pytest.fixture(scope="module")
 def skipping_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("record")
@@ -502,3 +495,4 @@ def test_a_slow_worker_of_three_that_gets_no_turn_is_found_starved(
         submission = {"kind": "submit", "time": number + 1, "step": number, "answer": step}
         runs["w1"][0] += [submission, step]
     assert bool([*steps.nobody_starves(History(runs, []))]) == is_starved
+    assert bool([*steps.nobody_starves(History(runs, [{"kind": "begin"}]))]) == (skips > 2)

@@ -68,16 +68,12 @@ def recoveries(history: History) -> list[Recovery]:
 def _usual_healthy_flush(faults: list[Entry], committed: list[tuple[float, Step]]) -> float:
     begins, ends = ([e["time"] for e in faults if e["kind"] == kind] for kind in ("begin", "whole"))
     troubles = list(itertools.zip_longest(begins, ends, fillvalue=math.inf))
-    pairs = itertools.pairwise(committed)
-    flushes = [(start, end) for (start, _), (end, step) in pairs if step.is_flush]
     periods = [
         end - start
-        for start, end in flushes
-        if all(end <= began or start >= ended for began, ended in troubles)
+        for (start, _), (end, step) in itertools.pairwise(committed)
+        if step.is_flush and all(end <= began or start >= ended for began, ended in troubles)
     ]
-    # Faults may follow one another too closely for any. A flush is no measure of itself.
-    quickest = min(end - start for start, end in flushes) if len(flushes) > 1 else 0.0
-    return statistics.median_low(periods or [quickest])
+    return statistics.median_low(periods or [0.0])
 
 
 def _committed(step: Step, after: Step) -> float:

@@ -11,6 +11,7 @@ from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record
 from ringsum.lab.faults.catalogue import FAULTS, Fault, Promise
 from ringsum.lab.faults.scene import RecordedJob, Scene, Stuck
+from ringsum.lab.faults.workload import Order
 
 _FEWEST_WORKERS = 3
 
@@ -44,6 +45,8 @@ def run(
             for number, kind in enumerate(kinds, 1):
                 say(f"fault {number} of {len(kinds)}, at step {scene.step}: {kind}")
                 _strike(scene, kind, log)
+            if job.flushes:
+                _flush_in_peace(scene)
             scene.finish()
         except Stuck as stuck:
             log.write("stuck", why=str(stuck))
@@ -67,6 +70,13 @@ def _strike(scene: Scene, kind: str, log: record.Writer) -> None:
     scene.mend()
     scene.until_whole()
     log.write("whole")
+
+
+def _flush_in_peace(scene: Scene) -> None:
+    """The bound on recovery allows for a healthy flush, and all the others may have met a fault."""
+    scene.order(Order.FLUSH, "w0")
+    scene.until_steps(6)
+    scene.withdraw_orders()
 
 
 def _linger_within_a_step(scene: Scene) -> None:

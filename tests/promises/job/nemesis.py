@@ -22,6 +22,7 @@ from .launch import DONE, PAUSED, REFUSED, Launch
 from .recipe import SPIKE
 
 HERE = Path(__file__).parent
+FEWEST_PARTS_TO_CARRY = 3
 STEPS_BETWEEN_BURSTS = 5
 STEPS_AFTER_A_SPIKE = 5
 """However slow the machine is, a run lasts until a spike could have come back."""
@@ -125,7 +126,8 @@ class Nemesis:
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
         parts = pick(self.case.micro_batches)
-        carry = self.case.carry and parts > 2 and not self.case.gan
+        carry = self.case.carry and parts > 1 and not self.case.gan
+        parts = max(parts, FEWEST_PARTS_TO_CARRY) if carry else parts
         return end | {"micro_batches": parts, "carry": carry}
 
     def relaunch(self):

@@ -29,6 +29,7 @@ def judge(case, records, verdict):
     resumes(of, saved, verdict)
     for turn in range(1 + case.gan):
         batches(case, turn, line, items, of, verdict)
+    turns(case, line, verdict)
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
     conservation(of["got"], events, verdict)
     shares(line, verdict)
@@ -172,6 +173,16 @@ def batches(case, turn, line, items, of, verdict):
     verdict.counts["epochs"] += finished
 
 
+def turns(case, line, verdict):
+    """A GAN's turns have the same batches in each step."""
+    steps = defaultdict(lambda: [set(), set()])
+    for each in (each for each in line if each.what == "update" and case.gan):
+        steps[each.step][each.turn].update(id for id, _ in each.batches)
+    for step, (first, second) in steps.items():
+        text = f"only one turn of step {step} has {sorted(first ^ second)}"
+        verdict.hold("J5", first == second, text, known="a fault parts a GAN's turns")
+
+
 def tasks(case, line, ends, verdict):
     """Each runs once whenever it is due, in order, and before the next step or the job's end."""
     every, done = Recipe(case).tasks, Counter()
@@ -206,11 +217,12 @@ def conservation(got, events, verdict):
             continue
         for each in workers.values():
             total.update({k: v.double().flatten() for k, v in unpack(each.residual).items()})
-        since, last[run] = last.get(run), SimpleNamespace(id=id, total=total, round=one.round)
+        lives, since = {(each.name, each.life) for each in workers.values()}, last.get(run)
+        last[run] = SimpleNamespace(id=id, total=total, round=one.round, lives=lives)
         if not since:
             continue
         # Those who heard of a write-off may all have been replaced since.
-        between = {each for each in announced[run] if each <= one.round}
+        between = {each for each in announced[run] if each <= one.round and not lives & since.lives}
         if max(between | {each.written_off for each in workers.values()}) > since.round:
             verdict.counts["spans with a write-off"] += 1
             continue

@@ -31,8 +31,6 @@ from ringsum.torch import Batches, Job, Stream  # noqa: E402
 from job.plants import plant  # noqa: E402
 
 SECONDS_A_STEP = 0.03
-QUORUM_TIMEOUT = 75
-"""Under the checker's patience, so that a ring which cannot go on is seen to end and resume."""
 case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
 recipe = Recipe(case, *[replica.shard] * is_sharded, resumes=bool(os.environ["CHECK_RESUMES"]))
@@ -183,7 +181,6 @@ job = recipe.job = Job(
     seed=case.seed,
     log=log,
     progress=False,
-    quorum_timeout=QUORUM_TIMEOUT,
     replica=dist.group.WORLD if processes else None,
     **case.settings,
 )

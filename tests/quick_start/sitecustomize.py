@@ -1,16 +1,14 @@
 """Keeps the collector away from PyTorch's modules, in every process that a test starts.
 
-Walking them during the import, and taking them apart at the exit, costs a short script a third of
-its CPU. The script's own objects are collected as ever. The `stock_python` fixture turns this off.
+Walking them again and again is costly for a short script. The script's own objects are collected as
+ever, and at the exit so are these. The `stock_python` fixture turns this off.
 """
 
+import atexit
 import gc
 import os
 import sys
 from importlib.machinery import PathFinder, SourceFileLoader
-
-# Frozen objects refer to the script's globals. Python frees them at the exit if this outlasts it.
-SCRIPT = sys.modules["__main__"]
 
 
 class Freezing(SourceFileLoader):
@@ -32,7 +30,8 @@ class Freezing(SourceFileLoader):
                 gc.enable()
 
 
-# Triton would print its frozen objects as leaks, and only a GPU has a use for it.
+# Only a GPU has a use for Triton.
 if not os.path.exists("/dev/nvidiactl"):
     sys.modules["triton"] = None
     sys.meta_path.insert(0, Freezing)
+    atexit.register(gc.unfreeze)

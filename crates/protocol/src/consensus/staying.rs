@@ -38,7 +38,7 @@ impl Consensus {
     fn is_the_last(&self) -> bool {
         let (members, absent) = (self.view.members.len(), &self.view.absent);
         self.rank().is_some()
-            && self.stay.leavers.unwrap_or(0).max(1) >= members
+            && (members == 1 || self.stay.leavers >= Some(members))
             && absent.iter().filter(|it| it.reason.may_return()).count() >= members
     }
 

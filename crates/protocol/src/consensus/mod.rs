@@ -60,6 +60,7 @@ pub struct Timing {
 #[derive(Clone, Debug)]
 pub struct Commit {
     pub attempt: Attempt,
+    pub is_refusal: bool,
     /// The ranks of the members that were late, in order.
     pub skipped: Vec<usize>,
     /// Over all members. `None` if we learnt of the commit other than from the vote.

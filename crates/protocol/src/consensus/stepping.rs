@@ -169,7 +169,8 @@ impl Consensus {
             *fate = Some(*sent == attempt && !result.refused);
         }
         let skipped = self.close_attendance(summary.as_ref(), now).iter().collect();
-        self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
+        let commit = Commit { attempt, is_refusal: result.refused, skipped, summary, keep_history };
+        self.outputs.push_back(Output::Commit(commit));
 
         if !self.is_stopped() {
             self.detector.note_commit();

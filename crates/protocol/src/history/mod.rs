@@ -48,7 +48,7 @@ pub struct Part {
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     pub budget_bytes: usize,
-    /// This many rounds are kept whatever their size. `Some(0)` keeps none, except for a joiner.
+    /// This many steps are kept whatever their size. `Some(0)` keeps none, except for a joiner.
     pub rounds: Option<u64>,
 }
 
@@ -92,12 +92,14 @@ pub struct History<S> {
     primary: Tier<S>,
     spare: Tier<S>,
     joiner_seen: Option<Duration>,
+    /// The steps that we have promised to keep, each with its first round. Refusals may precede it.
+    promised: BTreeMap<u64, u64>,
 }
 
 impl<S: Kept> History<S> {
     pub fn new(sharding: Sharding, retention: Retention) -> Self {
         let (primary, spare) = (Tier::new(), Tier::new());
-        Self { sharding, retention, primary, spare, joiner_seen: None }
+        Self { sharding, retention, primary, spare, joiner_seen: None, promised: BTreeMap::new() }
     }
 
     pub fn sharding(&self) -> Sharding {
@@ -136,7 +138,12 @@ impl<S: Kept> History<S> {
                 self.spare.insert(number, cut(number));
             }
         }
-        self.trim(round + 1);
+        let (step, steps) = (commit.attempt.step, self.retention.rounds.unwrap_or(0));
+        self.promised.entry(step).or_insert(round);
+        let next_step = step + u64::from(!commit.is_refusal);
+        self.promised = self.promised.split_off(&next_step.saturating_sub(steps));
+        let first = self.promised.values().next().filter(|_| steps > 0);
+        self.trim_to(round + 1, first.map_or(0, |first| round + 1 - first));
     }
 
     /// Keeps a shard that we have replayed, for the other workers of our machine or rack.
@@ -145,10 +152,6 @@ impl<S: Kept> History<S> {
         self.spare.insert(number, shard);
         // These are whole results, which no promise of so many rounds had in mind.
         self.trim_to(next_round, 0);
-    }
-
-    fn trim(&mut self, next_round: u64) {
-        self.trim_to(next_round, self.retention.rounds.unwrap_or(0));
     }
 
     fn trim_to(&mut self, next_round: u64, promised_rounds: u64) {

@@ -34,9 +34,18 @@ pub fn ring(workers: usize) -> View {
 
 /// Has the member at `rank` commit a round while some worker is absent.
 pub fn commit(history: &mut History<Sized>, view: &View, rank: usize, round: u64) {
-    let attempt = Attempt { ring: view.ring, round, step: round, restarts: 0 };
+    commit_step(history, view, rank, (round, round, false));
+}
+
+fn commit_step(
+    history: &mut History<Sized>,
+    view: &View,
+    rank: usize,
+    (round, step, is_refusal): (u64, u64, bool),
+) {
     let commit = Commit {
-        attempt,
+        attempt: Attempt { ring: view.ring, round, step, restarts: 0 },
+        is_refusal,
         skipped: Vec::new(),
         summary: Some(Summary::default()),
         keep_history: true,
@@ -106,4 +115,13 @@ fn a_large_ring_does_not_fill_its_budget_with_rounds_that_nobody_would_replay() 
 fn rounds_that_were_asked_for_are_kept_whatever_their_size() {
     assert_eq!(after(3, 32, 50, Some(20)).1, 20);
     assert_eq!(after(3, 2, 50, Some(0)).1, 0);
+}
+
+#[test]
+fn refusals_do_not_count_among_the_steps_that_were_asked_for() {
+    let mut history = History::new(Sharding::new(GRADIENT_BYTES), Retention::new(0, Some(20)));
+    for round in 0..101 {
+        commit_step(&mut history, &ring(1), 0, (round, round / 2, round % 2 == 0));
+    }
+    assert_eq!((0..101).find(|&round| history.find(round, 0).is_some()), Some(60));
 }

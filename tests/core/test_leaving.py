@@ -50,11 +50,13 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
-def test_the_only_member_stays_until_those_that_it_went_on_without_are_back(job: Job) -> None:
-    leaver, *others = rings = job.found(3, min_workers=1, step_timeout=2)
+@pytest.mark.parametrize(("go", "away"), [(1, 2), (2, 2), (2, 1)])
+def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(job, go, away):
+    rings = job.found(go + away, min_workers=min(go, away), step_timeout=2)
+    leavers, others = rings[:go], rings[go:]
     job.step(rings)
-    job.step([leaver])
-    leaving = job.start(leaver.leave, 120)
+    job.step(leavers)
+    leaving = job.start(lambda: all(job.each(leavers, lambda ring: ring.leave(120))))
     with pytest.raises(futures.TimeoutError):
         leaving.result(1)
 

@@ -338,8 +338,9 @@ class Ring:
 
         The flush is the step after next, and this worker is given neither step, so save anything
         first. If no flush comes within `timeout` seconds, the residual is written off aloud.
-        While the others would be fewer than `min_workers`, it stays with no gradient, for up to
-        half of `timeout`. Returns True if its residual was delivered and the job can go on.
+        While the others would be fewer than `min_workers`, or are all evicted, it stays with no
+        gradient, for up to half of `timeout`.
+        Returns True if its residual was delivered and the job can go on.
         """
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():

@@ -2,7 +2,7 @@
 //!
 //! It counts towards `min_workers` though it adds no gradient, so the others go on stepping. Votes
 //! count the leavers, so those that leave together stay together, and if all leave, none stays.
-//! But a minority that has gone on without the rest does not take the job with it if it can help that.
+//! But they do stay for an evicted worker, whose job would otherwise end with them.
 
 use std::time::Duration;
 
@@ -34,12 +34,12 @@ impl Consensus {
         self.stay.until.is_some() && self.is_the_last()
     }
 
-    /// Whether all of a ring are leaving that has gone on without half of the job, or more.
+    /// Whether all of a ring are leaving that has gone on without a worker which may return.
     fn is_the_last(&self) -> bool {
         let (members, absent) = (self.view.members.len(), &self.view.absent);
         self.rank().is_some()
             && (members == 1 || self.stay.leavers >= Some(members))
-            && absent.iter().filter(|it| it.reason.may_return()).count() >= members
+            && absent.iter().any(|it| it.reason.may_return())
     }
 
     /// Whether we have left behind members that want to go on, and cannot.

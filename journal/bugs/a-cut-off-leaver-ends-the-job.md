@@ -1,13 +1,18 @@
-# A leaver that is cut off from the rest ends the job
+# Leavers end a job whose other workers are away
 
-**Open.**
+**Partly fixed.**
 
-**Found by.** The checks of promises, in `sum` 168316540.
+**Found by.** The checks of promises, in `sum` 168316540. A later trial met it at the default `min_workers`, with two of four paused.
 
-**How it showed.** With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job.
+**How it showed.** All members of a ring left while the other workers were evicted. `leave()` returned `True` at once, and those workers came back to a dead job.
 
-**Cause.** Alone it is a quorum, so it commits steps that nobody else holds.
+**Cause.** Leavers took a ring in which nobody stays for the end of the job.
 
-**Fix.** None has been tried.
+**Fix.** They now stay for half of their timeout, and make no step meanwhile. A worker that returns replays and is admitted, and the leavers then flush as usual. Otherwise `leave()` returns `False`.
+We also tried refusing a view that keeps only leavers. It mended none of 100 schedules, since the script comes to `leave()` only after the eviction.
 
-**Test.** `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` is expected to fail. It runs in the simulator. Without the leave the same script passes.
+**Left.** The job still ends if the others stay away for longer, or need a copy of the model, which a leaver does not give.
+
+**Cost.** A job whose workers all end by `leave()` takes up to 30 s longer if one is away.
+
+**Test.** `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest`, whose cut outlasts the stay, is expected to fail.

@@ -1,14 +1,15 @@
 # A restart makes the job wait for a hung worker
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial of a `Job` of six under two faults.
 
-**How it showed.** A small ring that is going on without a hung worker stands still once another worker restarts.
+**How it showed.** A small ring that was going on without a hung worker stood still once another worker restarted, for 50 s until the trial ended.
 
-**Cause.** In a small ring no donor may be skipped, and the hung member is made a donor too. The trial ended after 50 s of that. By reading it lasts until `step_timeout`.
+**Cause.** In a small ring no donor could be skipped, and the hung member was made a donor too.
 
-**Fix.** None has been tried. A member that is being skipped could decline, and its slice come from the spare.
+**Fix.** The ring waits for a donor only while its script is inside a call, or was a second ago. A member whose script the ring has left behind says that it lacks the step, so the joiner turns to the others at once. The trial's longest stop is now 0.8 s.
 
-**Test.** `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` is expected to fail. Scripts of the same two faults did not show it in the simulator, and
-we have not found out why.
+**Cost.** The hung member's slices have one witness, so the joiner takes a second snapshot, in which all hash their whole state. If only one other member is left, its word is taken.
+
+**Test.** `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts`.

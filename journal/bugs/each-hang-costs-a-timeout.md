@@ -1,13 +1,14 @@
 # Each hang costs a timeout in a ring that may not skip
 
-**Open.**
+**Impossible** for the hangs. **Open** for the returning worker.
 
 **Found by.** The simulator.
 
 **How it showed.** A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it.
 
-**Cause.** A script that hangs after it has handed in is missed only in the next step. [The fix for other rings](../hangs-a-step-apart.md) skips it.
+**Cause.** A script that has handed in is inside its call until the step commits. Only then can it hang.
 
-**Fix.** None has been tried.
+**Fix.** There is none for the hangs. Until a whole `step_timeout` after that commit, the second script looks just like one that computes for nearly that long, which is promised to keep its place. A ring that may skip pays no timeout at all.
+The returning worker is waited for on purpose, since it would otherwise never count again. Nothing else was tried.
 
-**Test.** `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart` is expected to fail. It runs in the simulator. None shows the returning worker.
+**Test.** `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart` is expected to fail. None shows the returning worker.

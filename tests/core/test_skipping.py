@@ -8,6 +8,7 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 import ringsum
+from open_bugs import is_open
 from ringsum.core.errors import SettingError
 from support import until
 from threaded_job import SHAPES, Job, Tensors, assert_conserved, bits_of, gradient
@@ -207,15 +208,17 @@ def test_by_default_four_workers_wait_for_one_that_evaluates_though_it_can_catch
     job.each(job.found(4), train)
 
 
-@pytest.mark.parametrize("all_abstain", [False, True])
-def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, all_abstain):
+@pytest.mark.parametrize(
+    "empty", [0, 1, pytest.param(2, marks=is_open("a-small-ring-skips-nobody-after-an-empty-step"))]
+)
+def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, empty: int):
     def step(ring: ringsum.Ring, abstains: bool = False) -> ringsum.Step:
         list(ring.catch_up())
         return ring.begin().finish() if abstains else ring.allreduce(gradient_of(ring))
 
     *others, hung = rings = job.found(3, straggler_wait="auto", step_timeout=25)
     job.each(rings, step)
-    if all_abstain:
+    for _ in range(empty):
         job.each(rings, lambda ring: step(ring, abstains=True))
     assert job.each(others, step)[0].skipped == (hung.name,)
 

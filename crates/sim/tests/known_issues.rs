@@ -45,3 +45,20 @@ fn a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest() {
          within 10s w1 w2 counts",
     );
 }
+
+#[test]
+#[should_panic(expected = "within 2500ms w0 counts")]
+fn a_script_that_hangs_in_the_step_after_a_load_is_skipped() {
+    assert_holds(
+        "ring 7 min 4 auto\nawait all counts\nawait all counts\nrollback\nawait all counts\n\
+         hang w1 for 12s\nwithin 2500ms w0 counts\nwithin 2500ms w0 counts\nwithin 2500ms w0 counts",
+    );
+}
+
+#[test]
+#[should_panic(expected = "for 2s w2-w8 member")]
+fn no_view_is_written_just_before_a_cut_is_seen_to_heal() {
+    let script =
+        include_str!("scripts/a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side.txt");
+    assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), 1, 1).1, []);
+}

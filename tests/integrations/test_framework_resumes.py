@@ -161,7 +161,6 @@ def test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_t
     run(None, tmp_path, workers=2, command=command, data="processes").succeeded()
 
 
-@pytest.mark.xfail(strict=True, reason="the script's number is the one that ringsum last gave")
 def test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends(tmp_path):
     case = "lightning_keeps_the_number_that_the_script_gives_its_stream"
     command = [str(HERE / "scripts/rarer_uses.py"), case]

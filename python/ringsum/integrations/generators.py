@@ -46,6 +46,11 @@ class Generators:
         """Without the counts."""
         return {name: each for name, each in self.state().items() if isinstance(each, str)}
 
+    def numbers(self) -> State:
+        """The counts, and the flags by which a sampler may remember that it was loaded."""
+        held = ((name, attributes[key]) for name, attributes, key in self._held((int, bool)))
+        return {name: each for name, each in held if isinstance(each, int)}
+
     def everything(self) -> State:
         return self._own() | _global_state()
 
@@ -84,12 +89,12 @@ class Generators:
     def _own(self) -> State:
         return {name: _get(attributes[key]) for name, attributes, key in self._held()}
 
-    def _held(self) -> Iterator[tuple[str, dict[str, Any], str]]:
+    def _held(self, counts: tuple[type, ...] = (int,)) -> Iterator[tuple[str, dict[str, Any], str]]:
         kinds: list[str] = []
         for part in parts_of(self._loader):
             kinds.append(kind := type(part).__name__)
             for key, each in [*(attributes := getattr(part, "__dict__", {})).items()]:
-                is_count = type(each) is int and not isinstance(part, DataLoader)
+                is_count = type(each) in counts and not isinstance(part, DataLoader)
                 has_state = isinstance(each, _KINDS) and not isinstance(each, random.SystemRandom)
                 if is_count or has_state:
                     library = type(each).__module__.partition(".")[0]

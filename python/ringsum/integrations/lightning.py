@@ -61,7 +61,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
     def process_dataloader(self, dataloader: Any) -> Any:
         if type(dataloader) is Proxy:  # The script's CombinedLoader keeps what we have returned.
             dataloader = dataloader.__wrapped__
-        if self._place is None or not self.lightning_module.trainer.training:
+        if self._place is None or not self._place.is_making_loaders:
             return dataloader
         if self._lengths is not None:
             check_is_plain(sampler := dataloader.sampler, DistributedSampler)

@@ -1,55 +1,22 @@
 """Keeps Lightning's place in its training data, of which Lightning alone keeps only a count."""
 
 import math
-from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 from torch import Tensor
 
 from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
-from ringsum.integrations.generators import only_globals
+from ringsum.integrations.generators import State, only_globals
+from ringsum.integrations.lightning_loaders import Followed
 from ringsum.integrations.marks import Mark
-from ringsum.integrations.passes import Pass, Passes, Reading
+from ringsum.integrations.passes import Reading
 from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import fabric, pl
-from ringsum.torch.data.samplers import seeded_part
-
-
-class _Followed:
-    """One of the training loaders. Lightning goes through a shorter one many times in an epoch."""
-
-    def __init__(self, loader: Any, is_put_off: bool) -> None:
-        self.loader, self.passes = loader, Passes(loader)
-        self.next_mark, self.is_optional = Mark(), False
-        self._is_put_off = is_put_off
-        """Lightning begins a pass before anyone tells the epoch. A resume begins another later."""
-        self.trained: deque[tuple[int, Pass]] = deque()
-        """This epoch's latest passes, each after the index of its first batch."""
-        self.resumed: dict[int, Mark] = {}
-        """The mark from which this epoch was resumed, by the epoch's batches until then."""
-
-    def read(self) -> Iterator[Any]:
-        if self._is_put_off:
-            self._is_put_off = False
-            return iter(())
-        mark, self.next_mark = self.next_mark, Mark()
-        is_optional, self.is_optional = self.is_optional, False
-        return self.passes.open(lambda: iter(self.loader), mark, is_optional=is_optional)
-
-    def tell_epoch(self, epoch: int) -> None:
-        """Lightning tells samplers alone."""
-        batches = getattr(self.loader, "batch_sampler", None)
-        part = seeded_part(self.loader)
-        if all(part is not getattr(each, "sampler", None) for each in (self.loader, batches)):
-            self.passes.tell_epoch(epoch)
-
-    def mark(self, batches: int) -> Mark:
-        for first, record in reversed(self.trained):
-            if first <= batches:
-                return record.mark(min(batches - first, record.given))
-        return self.resumed.get(batches, Mark(batches))
+from ringsum.integrations.telling import Teller
+from ringsum.torch.data.samplers import is_stream
 
 
 class Place:
@@ -69,16 +36,27 @@ class Place:
         self._batches = self._next_epoch = 0
         """Those that the checkpoint's epoch has had, and the first epoch that it has not begun."""
         self._metrics: dict[str, Any] | None = None
-        self._ended: list[_Followed] = []
+        self._ended: list[Followed] = []
         """For a save after the fit."""
         self.stream_length: float = math.inf
-        """Of this epoch, once its end is in sight."""
+        """Of this epoch, once its end is in sight. Where nothing is read ahead, the last one's."""
+        self._last_length: float = math.inf
+        self._may_read_ahead = self._ends_an_epoch = self.is_making_loaders = False
+        self._fresh: list[State] = []
+        self._made = 0
+        """So many loaders of this epoch."""
+        vars(self._loop)["setup_data"] = self._make_loaders
 
     def follow(self, loader: Any) -> Any:
         if isinstance(loader, fabric.utilities.types._Stateful):
             return loader
-        data = _Followed(loader, self._is_resuming)
-        self._tell_epoch(data)
+        teller, is_put_off = Teller(loader), self._is_resuming and not self._ends_an_epoch
+        teller.is_needless |= any(each.script_tells for each in self._loaded[self._made :][:1])
+        self._made += 1
+        # Lightning keeps the loader's present length for all epochs, as it did the first one's.
+        is_read_now = is_stream(loader) and not self._is_resuming
+        self._tell(teller, self._loop.epoch_progress.current.processed if is_read_now else 0)
+        data = Followed(loader, teller, is_put_off)
         return Proxy(loader, data.read, _followed=data)
 
     def end(self) -> None:
@@ -92,16 +70,21 @@ class Place:
         """Before Lightning loads the state of its `loop`."""
         if old := old_place(saved):
             loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
+        self._last_length = saved.get("length", math.inf)
         if (self._is_wanted is False and not old) or "combined_loader" in loop["state_dict"]:
             return
         self._is_optional, self._metrics = not (old or self._is_wanted), saved.get("metrics")
         self._loaded = [*map(marks.own, saved.get("marks", ()))]
+        self._fresh = [each.fresh for each in self._loaded] or self._fresh
         epochs, progress = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
         self._next_epoch = max(epochs["started"], epochs["processed"])
         batches = _counted(loop, self._trainer.accumulate_grad_batches)
         if batches is None:
             self._is_resuming = progress["is_last_batch"]
             _rewind(loop, progress["current"]["processed"])
+            # Lightning then throws its first pass away, which uses up a sampler's loaded place.
+            is_complete = progress["current"]["completed"] == progress["current"]["processed"]
+            self._ends_an_epoch = is_complete and epochs["started"] > epochs["processed"]
         elif self._loaded or not self._is_optional:
             self._is_resuming, self._batches = True, batches
             self._unchecked = Mark(batches, seed=old.seed if old else None)
@@ -111,20 +94,20 @@ class Place:
 
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
         """All call it."""
-        followed = self._followed()
-        if self._is_resuming and self._loaded:
-            own = self._loaded
-        elif (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
-            own = [each.passes.mark_between() for each in followed]
-        else:
-            own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
+        own = (self._is_resuming and self._loaded) or self._marks(loop)
         logged = self._trainer._logger_connector._callback_metrics
         metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
-        return {"marks": marks.gathered(own), "metrics": metrics}
+        return {"marks": marks.gathered(own), "metrics": metrics, "length": self._last_length}
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
         vars(self._loop)["on_advance_start"] = self._begin_epoch
+        # A place that the script saves would be ahead of the training.
+        self._may_read_ahead = not _script_has(self._trainer, "on_save_checkpoint", "state_dict")
+        for index, data in enumerate(self._followed()[: len(self._loaded)]):
+            self._loaded[index] = self._take_up(data, self._loaded[index])
+        if self._ends_an_epoch:
+            self._loaded = []  # A save at that end has what its hooks have changed.
         if self._is_resuming and self._loop.epoch_progress.current.processed < self._next_epoch:
             self._validate_if_due()
         elif self._is_resuming:
@@ -144,7 +127,12 @@ class Place:
             while len(data.trained) > step + 2:
                 data.trained.popleft()
         is_followed = len(readings) == len(combined.iterators) and not self._takes_an_iterator()
-        if needs_the_end and is_followed and fetcher.length is None:
+        if fetcher.done:
+            self._last_length = self._loop.batch_idx + 1
+        if fetcher.length is None and not self._may_read_ahead:
+            is_longer = self._loop.batch_idx >= self._last_length
+            self.stream_length = math.inf if is_longer else self._last_length
+        elif needs_the_end and is_followed and fetcher.length is None:
             ended = getattr(combined, "_consumed", [False] * len(readings))
             left = [
                 0 if x else each.look_ahead(step) for each, x in zip(readings, ended, strict=True)
@@ -152,33 +140,59 @@ class Place:
             rest = (min if self._loop._combined_loader._mode == "min_size" else max)(left)
             self.stream_length = fetcher.fetched + rest if rest < step else math.inf
 
+    def _make_loaders(self) -> None:
+        """A script may have them made at any time, by asking for the number of steps."""
+        self.is_making_loaders, self._made = True, 0
+        try:
+            type(self._loop).setup_data(self._loop)
+        finally:
+            self.is_making_loaders = False
+        self._fresh += [data.made for data in self._followed()[len(self._fresh) :]]
+        for data in self._followed():
+            data.note_first_pass()
+
+    def _marks(self, loop: Mapping[str, Any]) -> list[Mark]:
+        followed = self._followed()
+        if (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
+            own = [each.passes.mark_between() for each in followed]
+        else:
+            own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
+        return [
+            replace(mark, fresh=fresh, told=x.teller.number, script_tells=x.teller.is_needless)
+            for mark, fresh, x in zip(own, self._fresh, followed, strict=False)
+        ]
+
+    def _take_up(self, data: Followed, mark: Mark) -> Mark:
+        """Before any hook of an epoch, since those may change the loader."""
+        data.teller.is_needless |= mark.script_tells
+        if self._is_optional or mark.between is not None:
+            mark = data.without_the_scripts(mark)
+        if self._is_resuming and mark.between is not None:
+            is_new = self._trainer.reload_dataloaders_every_n_epochs
+            data.passes.resume_between(only_globals(mark.between) if is_new else mark.between)
+        return mark
+
     def _begin_epoch(self) -> None:
         epoch, self.stream_length = self._loop.epoch_progress.current.processed, math.inf
-        if self._is_resuming and epoch >= self._next_epoch:
-            self._resume_between_epochs()
+        self._is_resuming &= epoch < self._next_epoch
         for data in self._followed():
             data.trained.clear()
             data.resumed.clear()
-            self._tell_epoch(data)
+            self._tell(data.teller, epoch)
         type(self._loop).on_advance_start(self._loop)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
             self._resume_inside_the_epoch()
 
-    def _tell_epoch(self, data: _Followed) -> None:
+    def _tell(self, teller: Teller, epoch: int) -> None:
         """A script that makes its loaders anew has made them for this epoch."""
         if not self._trainer.reload_dataloaders_every_n_epochs:
-            data.tell_epoch(self._loop.epoch_progress.current.processed)
-
-    def _resume_between_epochs(self) -> None:
-        self._is_resuming, is_new = False, self._trainer.reload_dataloaders_every_n_epochs
-        for data, mark in zip(self._followed(), self._loaded, strict=False):
-            state = mark.between or {}
-            data.passes.resume_between(only_globals(state) if is_new else state)
+            teller.tell(epoch)
 
     def _resume_inside_the_epoch(self) -> None:
         self._is_resuming, combined = False, self._loop._combined_loader
         for index, data in enumerate(self._followed()):
             mark = self._loaded[index] if index < len(self._loaded) else self._unchecked
+            data.teller.repeat(mark.told)
             length = fabric.utilities.data.sized_len(data.loader)
             if length and mark.batches > length and combined._mode == "max_size_cycle":
                 mark = mark.moved_to(mark.batches % length)
@@ -212,13 +226,21 @@ class Place:
             loop.val_loop.restarting, loop.val_loop._restart_stage = False, stage
             loop._batches_that_stepped -= not loop._should_accumulate()  # It is counted twice.
 
-    def _followed(self) -> list[_Followed]:
+    def _followed(self) -> list[Followed]:
         loaders = getattr(self._loop._combined_loader, "flattened", ())
         return [each._followed for each in loaders if type(each) is Proxy] or self._ended
 
     def _takes_an_iterator(self) -> bool:
         """Such a `training_step` reads as many batches as it likes."""
         return isinstance(self._loop._data_fetcher, pl.loops.fetchers._DataLoaderIterDataFetcher)
+
+
+def _script_has(trainer: Any, *hooks: str) -> bool:
+    """Whether any of those hooks is defined outside Lightning and PyTorch."""
+    owners = trainer.lightning_module, trainer.datamodule, *trainer.callbacks
+    found = (getattr(owner, name) for owner in owners for name in hooks if hasattr(owner, name))
+    packages = {str(getattr(each, "__module__", "")).partition(".")[0] for each in found}
+    return not packages <= {"torch", "lightning", "pytorch_lightning"}
 
 
 def _counted(loop: Mapping[str, Any], accumulation: int) -> int | None:

@@ -36,6 +36,11 @@ class Mark:
     """Of the first batch, and of all that have counted."""
     seed: int | None = None
     """By which a release from before lockstep drew the order."""
+    fresh: State = field(default_factory=dict)
+    """The loader's counts and flags as the run's first launch made it."""
+    told: int | None = None
+    script_tells: bool = False
+    """What `set_epoch` was last given, and whether anyone but ringsum calls that."""
 
     def moved_to(self, batches: int) -> "Mark":
         """Another place in the same order."""
@@ -71,7 +76,8 @@ def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
         return {k: v for k, v in states[0].items() if all(each.get(k) == v for each in states)}
 
     between = None if first.between is None else shared("between")
-    return Mark(batches, between, shared("opening"), shared("first"), seed=first.seed)
+    states: Any = {name: shared(name) for name in ("opening", "first", "fresh")}
+    return replace(first.moved_to(batches), between=between, **states)
 
 
 def digest(item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5) -> int:

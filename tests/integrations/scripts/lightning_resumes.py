@@ -1,0 +1,222 @@
+"""Resumes a fit from each of its checkpoints, with new objects, and expects the same batches."""
+
+import random
+import sys
+from pathlib import Path
+
+import lightning
+import torch
+import trial
+from lightning.pytorch.callbacks import ModelCheckpoint
+from ringsum.integrations.lightning import RingsumStrategy
+from torch.utils import data
+
+COUNT = 16
+BY_STEPS = {"every_n_train_steps": 3}
+AT_VALIDATIONS = {"save_on_train_epoch_end": False}
+
+
+def shuffled(seed, batches=4):
+    order = torch.tensor(random.Random(seed).sample(range(COUNT), COUNT))
+    return [each.tolist() for each in order.tensor_split(2 * batches)][trial.rank() :: 2]
+
+
+class Script(lightning.LightningModule):
+    saving, settings, bits = BY_STEPS, (), 32
+
+    def __init__(self):
+        super().__init__()
+        self.layer, self.seen, self.source = torch.nn.Linear(1, 1), [], self.Source()
+
+    def train_dataloader(self):
+        return data.DataLoader(range(99), batch_sampler=self.source)
+
+    def val_dataloader(self):
+        return data.DataLoader(range(1))
+
+    def training_step(self, batch):
+        self.seen.append([self.global_step, self.current_epoch, batch.tolist()])
+        return self.layer(batch[:, None].float()).mean()
+
+    def validation_step(self, batch):
+        pass
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 0.01)
+
+
+class SavingItsSource(Script):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["source"] = self.source.state_dict()
+
+    def on_load_checkpoint(self, checkpoint):
+        self.source.load_state_dict(checkpoint["source"])
+
+
+class ACurriculum(SavingItsSource):
+    saving = AT_VALIDATIONS
+
+    class Source:
+        def __init__(self):
+            self.limit = 2
+
+        def __iter__(self):
+            return ([index] for index in range(self.limit))
+
+        def state_dict(self):
+            return self.limit
+
+        def load_state_dict(self, state):
+            self.limit = state
+
+    def on_train_epoch_end(self):
+        self.source.limit += 1
+
+
+class ACurriculumThatOnlyRingsumSaves(ACurriculum):
+    def on_load_checkpoint(self, checkpoint):
+        pass
+
+
+class ASamplerWithACursor(SavingItsSource):
+    class Source:
+        def __init__(self):
+            self.cursor, self.loaded = 0, None
+
+        def __len__(self):
+            return 4
+
+        def __iter__(self):
+            self.cursor, self.loaded = self.cursor if self.loaded else 0, None
+            while self.cursor < 4:
+                self.cursor += 1
+                yield [self.cursor]
+
+        def state_dict(self):
+            return self.cursor
+
+        def load_state_dict(self, state):
+            self.cursor, self.loaded = state, "yes"
+
+
+class ASamplerThatIsLoadedAtItsEnd(SavingItsSource):
+    """As lhotse's, it has no length, and its next `iter()` alone heeds a loaded place."""
+
+    saving = AT_VALIDATIONS
+
+    class Source:
+        def __init__(self):
+            self.loaded, self.given = [], []
+
+        def __iter__(self):
+            self.given, self.loaded = self.loaded, []
+            for index in range(len(self.given), 4):
+                self.given.append(index)
+                yield [index]
+
+        def state_dict(self):
+            return self.given
+
+        def load_state_dict(self, state):
+            self.loaded = state
+
+
+class AStreamWithItsOwnPlace(SavingItsSource):
+    settings, bits = (("accumulate_grad_batches", 2),), 4
+
+    class Source(data.IterableDataset):
+        def __init__(self):
+            self.done = []
+
+        def __iter__(self):
+            for index in range(len(self.done), 8):
+                yield index
+                self.done.append(index)
+            self.done = []
+
+        def state_dict(self):
+            return self.done
+
+        def load_state_dict(self, state):
+            self.done = state
+
+    def train_dataloader(self):
+        return data.DataLoader(self.source)
+
+
+class EpochsOfUnequalLength(Script):
+    saving = ()
+
+    class Source:
+        epoch = 0
+
+        def set_epoch(self, epoch):
+            self.epoch = epoch
+
+        def __len__(self):
+            return 3 if self.epoch == 1 else 4
+
+        def __iter__(self):
+            yield from shuffled(self.epoch, len(self))
+
+    def on_train_epoch_start(self):
+        self.source.set_epoch(self.current_epoch)
+
+
+class EpochsOfUnequalLengthThatRingsumTells(EpochsOfUnequalLength):
+    def on_train_epoch_start(self):
+        pass
+
+
+class BatchesThatSetEpochLists(Script):
+    class Source:
+        def __init__(self):
+            self.set_epoch(0)
+
+        def set_epoch(self, epoch):
+            self.batches = shuffled(epoch)
+
+        def __len__(self):
+            return 4
+
+        def __iter__(self):
+            yield from self.batches
+
+    def on_train_epoch_start(self):
+        self.source.set_epoch(epoch=self.current_epoch + 1)
+
+
+class ReloadedBatchesThatSetEpochLists(BatchesThatSetEpochLists):
+    settings = (("reload_dataloaders_every_n_epochs", 1),)
+
+
+class ASanityCheckThatCountsSteps(BatchesThatSetEpochLists):
+    def validation_step(self, batch):
+        assert self.trainer.estimated_stepping_batches == 12
+
+
+def fit(kind, folder, checkpoint=None):
+    savers = [ModelCheckpoint(folder, "{step}", save_top_k=-1, **dict(kind.saving))]
+    savers += [ModelCheckpoint("epochs", monitor="step")] * (kind.bits < 32)
+    lightning.Trainer(
+        strategy=RingsumStrategy(bits=kind.bits),
+        callbacks=savers,
+        max_epochs=3,
+        logger=False,
+        enable_progress_bar=False,
+        use_distributed_sampler=False,
+        **dict(kind.settings),
+    ).fit(script := kind(), ckpt_path=checkpoint)
+    return script.seen
+
+
+def compare(kind):
+    whole = fit(kind, "out")
+    assert len(checkpoints := sorted(Path("out").glob("*.ckpt"))) >= 3
+    for checkpoint in checkpoints:
+        step = torch.load(checkpoint)["global_step"]
+        rest = fit(kind, "again", checkpoint)
+        assert rest == [each for each in whole if each[0] >= step], (step, rest, whole)
+
+
+compare(globals()[sys.argv[1]])

@@ -212,7 +212,8 @@ def fit(kind, folder, checkpoint=None):
 
 def compare(kind):
     whole = fit(kind, "out")
-    assert len(checkpoints := sorted(Path("out").glob("*.ckpt"))) >= 3
+    checkpoints = sorted(Path("out").glob("*.ckpt"))
+    assert len(checkpoints) >= 3
     for checkpoint in checkpoints:
         step = torch.load(checkpoint)["global_step"]
         rest = fit(kind, "again", checkpoint)

@@ -1,6 +1,7 @@
 """A save that a replica's processes make together is whole and stays, whatever becomes of them."""
 
 import pytest
+from open_bugs import is_open
 from replica_cases import cases_of
 
 KILL = "a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new"
@@ -21,9 +22,12 @@ def run():
         "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
         "sharded_tensors_are_saved_whole_whatever_holds_them",
         "a_save_that_would_lack_a_shard_fails",
+        "a_function_that_pickles_one_processs_shards_fails",
+        "shards_are_counted_in_archives_and_plain_pickles",
+        "sharded_restarts_that_resume_keep_three_saves",
         pytest.param(
-            "a_function_that_pickles_one_processs_shards_fails",
-            marks=pytest.mark.xfail(strict=True, reason="only torch.save's files are looked into"),
+            "a_function_that_saves_one_processs_local_tensors_fails",
+            marks=is_open("a-save-keeps-one-shard"),
         ),
     ],
 )

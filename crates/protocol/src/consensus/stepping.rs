@@ -147,7 +147,8 @@ impl Consensus {
 
     /// Between two rounds, a view change wastes no work.
     fn stop_for_proposals(&mut self, now: Duration) {
-        if !self.proposals.is_empty() && self.handed_in.is_none() && self.store_is_up {
+        let is_between = self.handed_in.is_none() || self.awaits_heirs();
+        if !self.proposals.is_empty() && is_between && self.store_is_up {
             self.stop(now);
         }
     }
@@ -168,7 +169,8 @@ impl Consensus {
             *fate = Some(*sent == attempt && !result.refused);
         }
         let skipped = self.close_attendance(summary.as_ref(), now).iter().collect();
-        self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
+        let commit = Commit { attempt, is_refusal: result.refused, skipped, summary, keep_history };
+        self.outputs.push_back(Output::Commit(commit));
 
         if !self.is_stopped() {
             self.detector.note_commit();

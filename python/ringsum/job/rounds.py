@@ -14,7 +14,7 @@ from ringsum.core.buffers import Buffer
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
-from ringsum.core.reporting import report_finished, report_paused
+from ringsum.core.reporting import report_asked, report_finished, report_paused
 from ringsum.core.ring import Purpose
 from ringsum.core.settings import resolve
 from ringsum.core.step import Step
@@ -303,6 +303,8 @@ class Rounds:
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
         signalled, crew = len(course.signalled), len(names)
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
+        if notes.having(Flag.PAUSE):
+            report_asked()
         if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
             # The time may run out during the flush, so an ordinary save begins at once.
             can_flush = ring.bits < 32 and not course.agenda and not ring.state_dict()["exact"]

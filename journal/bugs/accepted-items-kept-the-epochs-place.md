@@ -8,6 +8,6 @@
 
 **Fix.** So does a sample that differs, under `RINGSUM_ACCEPT=data.sample`. A script's own `accept=` says that its items keep changing, and does not.
 
-**Cost.** None.
+**Cost.** If items differ in each launch and that variable stays set, each resume starts the epoch again, with a warning. Such a script needs `accept=`.
 
 **Test.** `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change`.

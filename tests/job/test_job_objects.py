@@ -174,6 +174,14 @@ class FromAnArrayAndReplaced(ReplacedForAll):
         self.one = self.held = torch.from_numpy(np.ones(2))
 
 
+class Window(Shared):
+    def __init__(self):
+        self.one, self.other, self.held = (torch.zeros(2) for _ in range(3))
+
+    def step(self, _):
+        self.other, self.one = self.one, self.one + 1
+
+
 class TiedAtFirst(Shared):
     def __init__(self):
         super().__init__()
@@ -211,7 +219,7 @@ class MovedByAScore(Shared):
 
 
 KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
-KINDS += [TiedAtFirst, ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
+KINDS += [Window, TiedAtFirst, ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
 
 
 @pytest.mark.parametrize(

@@ -59,7 +59,7 @@ class FirstTensors:
         self._firsts = {
             memory_of(part): (weakref.ref(_storage(part)), at) for at, part in self._seen.items()
         }
-        """A constant may come back. They are held weakly, since an object may replace them all."""
+        """One may be assigned again. They are held weakly, as an object may replace them all."""
         again = self._present() if self._seen else {}
         self._lent = [x for at, x in self._seen.items() if at in again and _is_lent(x, again[at])]
         self._origins = {at: self._firsts[memory_of(part)][1] for at, part in self._seen.items()}
@@ -90,11 +90,13 @@ class FirstTensors:
         before, self._seen = self._seen, self._followed()
         was = {at: memory_of(part) for at, part in before.items()}
         moved = {was[at]: first for at, first in self._origins.items() if at in was}
+        kept = {*self._origins.values()}  # Not every worker would know one that comes back.
 
         def origin(at: Keys) -> Keys | None:
             if (memory := memory_of(self._seen[at])) == was.get(at):
                 return self._origins.get(at)
-            return moved.get(memory, self._first_key(self._seen[at]))
+            first = moved.get(memory, self._first_key(self._seen[at]))
+            return first if first in kept else None
 
         found = ((at, origin(at)) for at in sorted(self._seen, key=repr))
         self._origins = {at: first for at, first in found if first is not None}

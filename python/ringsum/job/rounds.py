@@ -144,7 +144,9 @@ class Rounds:
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
-                self._apply(exchange, exchange.next_missed() or self._work(exchange))
+                if missed := exchange.next_missed():
+                    self._machine.state.follow()
+                self._apply(exchange, missed or self._work(exchange))
                 self._watchdog.note_round()
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:

@@ -65,6 +65,11 @@ class State:
         """For this worker's note."""
         return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
 
+    def follow(self) -> None:
+        """In a round that is replayed, so that every worker looks as often."""
+        for each in self._firsts.values():
+            each.now()
+
     def let_go(self) -> None:
         for each in self._firsts.values():
             each.let_go()

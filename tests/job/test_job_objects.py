@@ -181,6 +181,9 @@ class Window(Shared):
     def step(self, _):
         self.other, self.one = self.one, self.one + 1
 
+    def state_dict(self):
+        return dict(vars(self))
+
 
 class TiedAtFirst(Shared):
     def __init__(self):

@@ -18,7 +18,7 @@ use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, zeros};
-use crate::weights::{Spread, Weigher, Weights};
+use crate::weights::{Spread, Weigher, Weights, most_added_error};
 
 /// A message is stale if it has this many times the energy of its fresh input. A stale child's
 /// gradients count as stale too, so at 2 one such leaf could mark all that lie above it.
@@ -113,7 +113,12 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                     (own, own_energy) = (&*sieved, energy::<V, N>(sieved));
                 }
                 let input = if children.is_empty() {
-                    Input { values: own, energy: own_energy, fresh_energy: own_energy }
+                    Input {
+                        values: own,
+                        energy: own_energy,
+                        fresh_energy: own_energy,
+                        came_even: false,
+                    }
                 } else {
                     let sums = sums.each_mut();
                     Input::sum(own, sums, children, (&context, &run), index, coder, &mut scratch)
@@ -195,15 +200,15 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                 };
                 let outgoing =
                     Outgoing { input: sent.0, residual: fed.0, fraction, rough_energy, content };
-                let (energies, len) = ((rough_energy, input.fresh_energy), run.block_len);
+                let (most, len) = (rough_energy + most_added_error(input), run.block_len);
                 let mut weighing = match (content, matrix, &mask) {
                     (Content::Drowned | Content::Idle, ..) => Weighing::Even,
                     (_, None, _) => Weighing::Within(f64::INFINITY),
                     (_, _, None) => {
-                        Weighing::Within(coder.weights.most_weighed::<V>(energies, len, None))
+                        Weighing::Within(coder.weights.most_weighed::<V>(most, len, None))
                     }
                     (_, _, mask) => Weighing::Within(V::call(inlined!(move || {
-                        coder.weights.most_weighed::<V>(energies, len, mask.as_ref())
+                        coder.weights.most_weighed::<V>(most, len, mask.as_ref())
                     }))),
                 };
                 let masked = mask.as_ref().map(|mask| Masked {

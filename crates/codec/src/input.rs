@@ -17,6 +17,8 @@ pub struct Input<'a, const N: usize> {
     pub energy: f64,
     /// Without the stale children.
     pub fresh_energy: f64,
+    /// Some fresh child has sent it without weights.
+    pub came_even: bool,
 }
 
 impl<'a, const N: usize> Input<'a, N> {
@@ -32,7 +34,7 @@ impl<'a, const N: usize> Input<'a, N> {
         coder: BlockCodec<'_, N>,
         scratch: &mut [V; N],
     ) -> Self {
-        let (mut fresh_energy, mut is_own) = (None, true);
+        let (mut fresh_energy, mut is_own, mut came_even) = (None, true, false);
         loop {
             let mut any_left = false;
             for Part { extra_bits, bytes, extras } in children {
@@ -44,6 +46,7 @@ impl<'a, const N: usize> Input<'a, N> {
                     continue;
                 }
                 let (header, from) = (Header::read(bytes), if is_own { own } else { &*last });
+                came_even |= header.is_even() && !stale;
                 let coder = coder.as_sent(header, run.block_len);
                 if let Some(mask) = extras.masks.get(index) {
                     rarely();
@@ -67,7 +70,8 @@ impl<'a, const N: usize> Input<'a, N> {
             let energy = energy::<V, N>(if is_own { own } else { last });
             let fresh_energy = *fresh_energy.get_or_insert(energy);
             if !any_left {
-                return Self { values: if is_own { own } else { last }, energy, fresh_energy };
+                let values = if is_own { own } else { last };
+                return Self { values, energy, fresh_energy, came_even };
             }
         }
     }

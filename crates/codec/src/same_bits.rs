@@ -171,9 +171,9 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x9846_2896_6607_9510),
+        (1, 0x840a_b1e0_e9e6_476d),
         (2, 0x7d21_0332_cc9a_e8ed),
-        (3, 0xfaa8_ddd3_cb4d_edb4),
+        (3, 0xa8fc_e17f_a968_ad44),
         (4, 0x6232_5919_c076_939e),
         (8, 0xac11_e155_72f9_5325),
         (32, 0x3809_ec37_8e72_a796),
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x7bcd_7ff0_8d21_795a, "{found:x}");
+    assert!(found == 0x3e2e_c5d3_9966_f374, "{found:x}");
 }
 
 #[test]

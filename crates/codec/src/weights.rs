@@ -8,6 +8,7 @@ use std::iter::Zip;
 use std::slice::Iter;
 
 use crate::header::Header;
+use crate::input::Input;
 use crate::layout::{BLOCK_LEN, Run};
 use crate::mask::Mask;
 use crate::matrix::{Segment, Segments};
@@ -15,8 +16,14 @@ use crate::scales::Matrix;
 use crate::simd::{LANES, Line, Vector};
 use crate::vectors::{Aligned, Dot, Values, blocks};
 
-/// Weights may add to a block's error this many times what its gradients alone would have if even.
-const MOST_ADDED_ERROR: f64 = 1.0;
+/// Weights may add to a block's error what an even block of this energy would have.
+///
+/// A child's even message lies on the grid already. Weights that change it little round back to the
+/// same codes, so all of their change becomes error, and not about an eighth of it.
+#[inline(always)]
+pub fn most_added_error<const N: usize>(input: Input<'_, N>) -> f64 {
+    input.fresh_energy * if input.came_even { 0.125 } else { 1.0 }
+}
 
 /// For each value of a block, its usual size relative to the others, and one over that. Past the
 /// end of a short block both are zero, which keeps its padding zero.
@@ -134,16 +141,11 @@ impl<'a, const N: usize> Weights<'a, N> {
         if header.is_even() { Self::even(len) } else { self }
     }
 
-    /// The most energy that a block may have once it is divided by these. It had `energy` before,
-    /// of which this step's gradients make `fresh_energy`. Each of its `len` values gets the same
+    /// The most energy that a block may have once it is divided by these, for the error of an even
+    /// one that has this `energy`. Each of its `len` values gets the same
     /// part of that as error, times its weight's square, but for those in the `mask`.
     #[inline(always)]
-    pub fn most_weighed<V: Vector>(
-        self,
-        (energy, fresh_energy): (f64, f64),
-        len: usize,
-        mask: Option<&Mask>,
-    ) -> f64 {
+    pub fn most_weighed<V: Vector>(self, energy: f64, len: usize, mask: Option<&Mask>) -> f64 {
         let mut squares = Dot::new();
         for i in 0..N {
             let weights = V::load(&self.direct[i]);
@@ -151,7 +153,7 @@ impl<'a, const N: usize> Weights<'a, N> {
             squares.add(live, live);
         }
         let live = len - mask.map_or(0, |mask| mask.count());
-        (energy + MOST_ADDED_ERROR * fresh_energy) * f64::from(live as f32 / squares.total())
+        energy * f64::from(live as f32 / squares.total())
     }
 }
 

@@ -20,7 +20,7 @@ FN float release_of(const Rules *rules, double carried, double fresh) {
 
 // Adds the stale children, or the fresh ones. Says whether any child is stale.
 FN bool add_children(Block input, const Span *span, u32 index, const Coder *coder, u32 stale,
-                     bool *is_odd) {
+                     bool *is_odd, bool *came_even) {
     bool has_stale = false;
     ROLLED for (u32 k = 0; k < span->child_count; k++) {
         Child child = span->children[k];
@@ -28,6 +28,7 @@ FN bool add_children(Block input, const Span *span, u32 index, const Coder *code
         u32 header = *(const u16 *)message;
         has_stale |= is_stale(header);
         if (!header || is_stale(header) != stale) continue;
+        *came_even |= header >= EVEN && !stale;
         Mask mask = read_mask(child.masks, index);
         *is_odd |= mask.count >= MANY_ZEROS || !has_ordinary_scale(header);
         Block v;
@@ -76,10 +77,10 @@ FN u32 try_to_sum(const Span *span, u32 index) {
     load_block(residual, span->residual, index);
     Coder coder = coder_of(span, index);
 
-    bool is_odd = false;
+    bool is_odd = false, came_even = false;
     double own = energy(input, &is_odd), total = own, fresh = own;
     ROLLED for (u32 stale = 0; stale < 2 && span->child_count; stale++) {
-        bool has_stale = add_children(input, span, index, &coder, stale, &is_odd);
+        bool has_stale = add_children(input, span, index, &coder, stale, &is_odd, &came_even);
         total = energy(input, &is_odd);
         if (!stale) fresh = total;
         if (!has_stale) break;
@@ -125,7 +126,8 @@ FN u32 try_to_sum(const Span *span, u32 index) {
         bool is_drowned = rough > 3.0 * fresh && !rules->is_flush;
         u32 kind = fresh == 0 ? EVEN | IDLE : is_drowned ? EVEN : 0;
         EACH(i, 16) sent[i] = mul_add(fed[i], splat(fraction), sent[i]);
-        if (!kind && span->columns && !try_to_weigh(sent, span, &coder, mask, rough + fresh)) {
+        double most = rough + fresh * (came_even ? 0.125 : 1.0);
+        if (!kind && span->columns && !try_to_weigh(sent, span, &coder, mask, most)) {
             kind = EVEN | FRESH;
         }
         u32 header = compress(sent, span, message, &coder, kind);

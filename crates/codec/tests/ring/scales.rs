@@ -97,6 +97,27 @@ fn what_they_have_learned_never_makes_a_step_much_worse() {
 }
 
 #[test]
+fn a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column() {
+    for tree in [Tree::stars(&[(3, 1)]), Tree::stars(&[(3, 2)]), Tree::both_ways(&[2])] {
+        for columns in [288, 512] {
+            let [with, without] = ["on", "off"].map(|scales| {
+                let settings = tuned(2, &[("row_column_scales", scales)]);
+                let mut ring = Ring::new(tree.clone(), vec![tensor(&[32, columns])], settings);
+                let errors = (0..300).map(|step| {
+                    let gradients = ring.gradients(|worker, at| {
+                        let is_used = (worker, at / columns) == (step % 3, step * 7 % 32);
+                        if is_used || at % columns == 0 { 1.0 } else { 0.01 }
+                    });
+                    energy(&ring.errors(&gradients))
+                });
+                errors.sum::<f64>()
+            });
+            assert!(with < 1.5 * without, "{tree:?}, {columns} columns: {with} for {without}");
+        }
+    }
+}
+
+#[test]
 fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
     let (mut member, mut joiner) = (ring(100, "on"), ring(100, "on"));
     relative_error_after(&mut member, 100, &[1.0; 5]);

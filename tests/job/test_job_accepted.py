@@ -6,7 +6,10 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
+from open_bugs import is_open
 from ringsum.core.errors import BROKEN
+from ringsum.job.hyperparameters import Hyperparameters
+from ringsum.torch import Stream
 from torch import nn
 from torch.optim.lr_scheduler import (
     CosineAnnealingLR,
@@ -15,6 +18,7 @@ from torch.optim.lr_scheduler import (
     LambdaLR,
     LinearLR,
     OneCycleLR,
+    ReduceLROnPlateau,
 )
 
 RESUMED, STEPS = 8, 16
@@ -89,6 +93,19 @@ def in_a_dict(rate):
     return variant(Scheduled, rate=rate, schedulers={"rates": lambda _: {"peak": rate}}, move=move)
 
 
+def each_fourth_step(length):
+    def move(self, step):
+        if step % 4 == 3:
+            self.state["scheduler"].step()
+
+    falling = one(LambdaLR, lr_lambda=lambda place: 1 - place / length)
+    return variant(falling, move=move, options={"config": {"length": length}})
+
+
+PLATEAU = variant(
+    one(ReduceLROnPlateau, patience=2), move=lambda self, _: self.state["scheduler"].step(1.0)
+)
+DECAY = {"decay": partial(ExponentialLR, gamma=0.9)}
 NONE = variant(Scheduled, schedulers={})
 FOLLOWED = {
     "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
@@ -101,6 +118,8 @@ FOLLOWED = {
         variant(Scheduled, schedulers={"up": LinearLR, "down": partial(ExponentialLR, gamma=each)})
         for each in (0.5, 0.9)
     ],
+    "a function's length": [each_fourth_step(2), each_fourth_step(5)],
+    "no plateau": [PLATEAU, NONE],
     "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
 }
 REFUSED = {
@@ -111,6 +130,13 @@ REFUSED = {
         variant(one(Own, half_life=each), options={"config": {"life": each}}) for each in (4, 9)
     ],
     "a rate that a dict holds too": [in_a_dict(0.1), in_a_dict(0.01)],
+    "a new cosine": [NONE, one(CosineAnnealingLR, T_max=STEPS)],
+    "a plateau for a cosine": [one(CosineAnnealingLR, T_max=RESUMED), PLATEAU],
+    "a cosine for a plateau": [PLATEAU, one(CosineAnnealingLR, T_max=STEPS)],
+    "another name": [one(CosineAnnealingLR, T_max=RESUMED), variant(NONE, schedulers=DECAY)],
+    "one of two taken out": [
+        variant(NONE, schedulers=DECAY | more) for more in ({"up": LinearLR}, {})
+    ],
     "a new warm-up": [NONE, one(LinearLR, start_factor=0.1)],
 }
 
@@ -169,7 +195,12 @@ def test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed(launch, has_noi
     assert flags == [[[False, False], [True, True], [True, True]]] * (STEPS - RESUMED)
 
 
-def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch):
+@pytest.mark.parametrize("is_old_folder", [False, True])
+def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is_old_folder):
+    def saving_no_rates(self):
+        Hyperparameters.note_loaded_rates = lambda _: None
+        NONE.main(self)
+
     def saved():
         script = variant(NONE, rate=0.002)()
         return {
@@ -179,7 +210,37 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch):
         }
 
     old = variant(NONE, options={"start_from": saved})
-    launch(variant(old, steps=2), 1).ends()
+    launch(variant(old, steps=2, main=saving_no_rates if is_old_folder else old.main), 1).ends()
     crew = resumed(launch, old, variant(old, rate=0.05)).ends()
     rates = [event["values"][0] for event in crew.events("settings")]
     assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))
+
+
+@is_open("other-schedulers-kept-the-old-rate")
+def test_a_function_that_had_not_run_out_gives_its_new_rate_at_once(launch):
+    crew = resumed(launch, each_fourth_step(4), each_fourth_step(5)).ends()
+    assert crew.events("settings")[RESUMED]["values"][0] == pytest.approx(0.06)
+
+
+@is_open("an-own-schedulers-change-went-unseen")
+def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
+    launch(variant(one(Own), steps=RESUMED), 1).ends()
+    assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()
+
+
+def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch):
+    class Mixed(Script):
+        epochs, micro_batches = None, 1
+
+        def data(self):
+            finite = Stream([0], lambda _: torch.arange(8).split(2), key=list)
+            return Stream.mix({Stream.endless(self.read, batches=2): self.share, finite: 1})
+
+        def read(self, seed):
+            self.record("seed", seed=seed, share=self.share)
+            return torch.arange(8).split(2)
+
+    launch(variant(Mixed, share=4, steps=8), 1).ends()
+    crew = launch(variant(Mixed, share=3, steps=16), 1, RINGSUM_ACCEPT="data").ends()
+    old, new = ({e["seed"] for e in crew.events("seed") if e["share"] == each} for each in (4, 3))
+    assert new and not new & old

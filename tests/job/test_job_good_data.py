@@ -2,6 +2,7 @@
 
 import functools
 import os
+import shutil
 import threading
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, history, variant
+from open_bugs import is_open
 from ringsum.checkpoints import Folder
 from ringsum.torch import Batches, Stream
 from test_job_changes import Items
@@ -220,10 +222,118 @@ def test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step(laun
     assert not suspects & batches(crew)
 
 
-@pytest.mark.xfail(strict=True, reason="a stream's control is the shard that it last read")
+@pytest.mark.parametrize(("workers", "steps"), [(1, 1), (2, 3), (4, 9)])
+def test_a_rollback_passes_over_the_same_batches_on_another_number_of_workers(
+    launch, workers, steps
+):
+    def batches(events):
+        return {batch for event in events for batch, _ in event["batches"]}
+
+    script = variant(Script, options={"straggler_wait": float("inf")})
+    before = history(crew := launch(script).ends())
+    suspects = batches(before[10 : 10 + steps])
+    ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
+    for path in crew.folder.glob("update-*"):
+        path.unlink()
+    assert batches(history(launch(script, workers).ends())) == batches(before[10:]) - suspects
+
+
 def test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read(launch):
     def data(_):
         shards = [(first, first + 4) for first in range(0, 40, 4)]
         return Stream(shards, functools.cache(lambda shard: stored(in_pairs(shard))), key=list)
 
     assert not dropped(through_an_outage(launch(variant(Unmounting, data=data, epochs=1), 1)))
+
+
+def test_an_outage_from_the_launch_to_the_first_evaluation_costs_none_of_its_batches(
+    launch, tmp_path
+):
+    def add_tasks(self):
+        self.job.evaluate("valid", lambda x: {"items": len(x)}, Batches(Items(stored), 4), steps=2)
+
+    (tmp_path / "away").touch()
+    records = through_an_outage(launch(variant(Script, add_tasks=add_tasks, steps=2), 1)).events(
+        "log"
+    )
+    assert [each["valid"]["items"] for each in records if "valid" in each] == [ITEMS]
+
+
+def test_a_resume_that_begins_in_an_outage_of_one_source_costs_none_of_its_shards(launch, tmp_path):
+    def data(_):
+        remote = Stream([(0, 20), (20, 40)], lambda shard: stored(in_pairs(shard)), key=list)
+        return Stream.mix({remote: 1, Stream([(100, 104)], in_pairs, key=list): 3})
+
+    launch(variant(Script, data=data, steps=2), 1).ends()
+    (tmp_path / "away").touch()
+    assert not dropped(through_an_outage(launch(variant(Script, data=data, epochs=1), 1)))
+
+
+@pytest.mark.parametrize("workers", [2, 3])
+def test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone(launch, workers):
+    class Poisoned(Script):
+        steps, options = 2, {"min_workers": workers}
+
+        def score(self, items):
+            if 30 in items and len([*Path().glob("victim-*")]) < 8:
+                self.record("victim")
+                os.kill(os.getpid(), SIGKILL)
+            return {"items": items.tolist()}
+
+        def add_tasks(self):
+            self.job.evaluate("valid", self.score, Batches(range(40), 2), steps=2)
+
+    records = restarting(launch(Poisoned, workers)).events("log")
+    scored = {tuple(each["valid"]["items"]) for each in records if "valid" in each}
+    assert scored == {(*range(30), *range(32, 40))}
+
+
+@is_open("a-deadly-batch-is-never-dropped")
+def test_a_batch_that_kills_a_jobs_only_worker_is_dropped(launch, tmp_path):
+    def loss(self, items):
+        if 30 in items:
+            os.kill(os.getpid(), SIGKILL)
+        return Script.loss(self, items)
+
+    def ends():
+        shutil.rmtree(tmp_path / "exp/_ringsum/leases", ignore_errors=True)
+        return launch(variant(Script, loss=loss, epochs=1), 1).codes() == [0]
+
+    assert any(ends() for _ in range(6))
+
+
+@is_open("a-rollbacks-skip-misses-batches")
+def test_a_rollback_passes_over_a_streams_same_batches_on_another_number_of_workers(launch):
+    def batches(crew):
+        return {batch for event in history(crew)[10:] for batch, _ in event["batches"]}
+
+    data = Stream([(first, first + 100) for first in (0, 100, 200)], in_pairs, key=list)
+    script = variant(Script, data=lambda _: data, steps=20, epochs=1, micro_batches=1)
+    script.options = {"straggler_wait": float("inf")}
+    suspects = batches(crew := launch(script).ends())
+    ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
+    assert not suspects & batches(launch(variant(script, steps=None, epochs=1), 1).ends())
+
+
+@is_open("a-cache-hides-an-outage")
+def test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_rest(launch):
+    def data(_):
+        read = functools.cache(lambda shard: stored(in_pairs(shard)))
+        return Stream([(0, 8), (8, 16)], read, key=list)
+
+    crew = launch(variant(Unmounting, data=data, epochs=1), 1)
+    crew.wait_for(lambda: dropped(crew) or crew.output().count("has failed") >= 6)
+    assert not dropped(crew)
+
+
+def test_a_resume_outlasts_an_outage_of_an_evaluation_that_it_could_not_sample(launch, tmp_path):
+    def add_tasks(self):
+        valid = Stream([(0, 4), (4, 8)], lambda shard: stored(in_pairs(shard)), key=list)
+        self.job.evaluate("valid", lambda items: {"items": len(items)}, valid, steps=2)
+
+    launch(variant(Script, add_tasks=add_tasks, steps=2), 2).ends()
+    (tmp_path / "away").touch()
+    crew = launch(variant(Script, add_tasks=add_tasks, steps=4), 2)
+    crew.wait_for(lambda: crew.output().count("has failed") >= 24)
+    records = through_an_outage(crew).events("log")
+    assert {each["valid"]["items"] for each in records if "valid" in each} == {8}

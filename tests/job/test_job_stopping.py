@@ -1,5 +1,6 @@
 """A job that is told to stop saves first, and its log is whole up to each checkpoint."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -145,6 +146,22 @@ def test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_ch
     check_against_plain_pytorch(launch(Flipped).ends())
 
 
+def test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount(launch):
+    class Unmounted(Script):
+        steps, options = 8, {"straggler_wait": 0.2}
+
+        def main(self):
+            watchdog._SECONDS_OF_QUIET = 1000.0
+            super().main()
+
+        def at(self, place):
+            if (self.name, place) == ("w0", "loss") and self.job.step >= 3 and self.once("late"):
+                until(lambda: Folder("exp").newest("final"))
+                Folder.read = lambda *_: os.stat("unmounted")
+
+    check_against_plain_pytorch(launch(Unmounted).ends())
+
+
 def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):
     class Staged(Script):
         steps, faults = 3, [("w0", "update", 2, signal.SIGTERM)]
@@ -156,3 +173,16 @@ def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):
 
     assert (crew := launch(Staged, 1)).code("w0") in (LOST, 128 + signal.SIGTERM)
     assert len(crew.events("update")) == 3
+
+
+def test_an_own_handlers_pause_in_a_jobs_last_step_pauses_the_scripts_next_job(launch):
+    class Staged(Script):
+        steps, faults = 3, [("w0", "update", 2, signal.SIGTERM)]
+
+        def main(self):
+            signal.signal(signal.SIGTERM, lambda *_: self.job.request("pause"))
+            super().main()
+            self.steps, self.options = 50, {"checkpoints": "second"}
+            super().main()
+
+    assert len(launch(Staged, 1).ends(LOST).events("update")) == 3

@@ -67,6 +67,7 @@ class Failures:
         # This worker's own, and no part of the state.
         self._repeat_a_good_one: dict[str, tuple[BatchId, Callable[[BatchId], object]]] = {}
         self._failing_since: float | None = None
+        self._doubted_since: dict[_Key, float] = {}
         self._failed_alone, self._worker = 0, ""
 
     def state_dict(self) -> dict[str, Any]:
@@ -82,22 +83,34 @@ class Failures:
         if self._dropped.get(key := (data, *batch)):
             return Read(None)
         if key in self._suspects:
+            known = self._readable(data, batch.unit % loaders.sources)
+            good, repeat = self._repeat_a_good_one.get(data, (None, None))
+            is_untried = known is Readable.NONE and not repeat and loaders.sources == 1
             try:
-                good, repeat = self._repeat_a_good_one.get(data, (None, None))
                 if good and repeat:
                     repeat(loaders.catalogue.as_control(good))
-                known = self._readable(data, batch.unit % loaders.sources)
                 if known is Readable.ALL_ITEMS:
                     loaders.check_items(
                         batch, {each[2] for each in self._dropped if each[:2] == key[:2]}
                     )
-                elif known is Readable.SOME and (not repeat or loaders.sources > 1):
+                elif is_untried or (known is Readable.SOME and (not repeat or loaders.sources > 1)):
                     loaders.check_source(batch)
+                if known and not loaders.catalogue.data.is_indexed and self._is_patient(key):
+                    loaders.check_unread_shards(batch)
             except BatchFailed as failed:
                 failed.batch, failed.is_blameless = batch, True
+                failed.is_unreadable &= (
+                    not is_untried
+                )  # It may be the script's fault, so it counts.
                 raise
         read = loaders.get(batch)
         return read._replace(pickled=None) if key in self._dropped else read
+
+    def _is_patient(self, key: _Key) -> bool:
+        """Shards that were never read may all be bad, and must not hold up the job for ever."""
+        since = {k: v for k, v in self._doubted_since.items() if k in self._suspects}
+        self._doubted_since, now = since, time.monotonic()
+        return now - since.setdefault(key, now) < _SECONDS_OF_OUTAGE / 2
 
     def repeats(self, data: str, batches: Callable[[], Iterable[BatchId]]) -> bool:
         """Whether reading them will take the time of one more, since a good one comes first."""
@@ -106,6 +119,10 @@ class Failures:
     def suspects(self, data: str) -> dict[int, str]:
         """The units that await a second opinion, and the worker that gave the first."""
         return {key[2]: name for key, name in self._suspects.items() if key[0] == data}
+
+    def last_victims(self, data: str) -> dict[int, str]:
+        """The units that were next when a worker died, and the last such worker."""
+        return {key[2]: names[-1] for key, names in self._victims.items() if key[0] == data}
 
     def doubts(self, catalogue: Catalogue, batches: Iterable[BatchId]) -> bool:
         """Whether any of them has failed, or was next when a worker was lost."""

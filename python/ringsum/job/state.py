@@ -2,8 +2,8 @@
 
 import json
 import os
-import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -14,85 +14,16 @@ from torch.optim import Optimizer
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
+from ringsum.job.origins import FirstTensors, Origins
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import (
-    Keys,
-    form_of,
-    former_types,
-    in_order,
-    load_into,
-    mutable_parts,
-    rooms_of,
-    state_of,
-)
+from ringsum.torch.states import former_types, in_order, load_into, rooms_of, state_of
 from ringsum.torch.tensor_bytes import buffer_of
+from ringsum.torch.trees import Keys
 
 _ORIGINS = "(origins)"
+_FREED = "(freed)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
-
-
-class Origins:
-    """The lists, dicts and tensors that the script has declared within a dict or a list.
-
-    A variable may name one, so a load must fill it. But one that a task has since replaced may be a
-    constant, as in `{"stage": STAGES[0]}`, so a load must leave it alone. The state says which.
-    """
-
-    def __init__(self, declared: Any) -> None:
-        self._declared = declared
-        self._parts: dict[Keys, Any] = {}
-        self._keys: dict[object, Keys] = {}
-        self._know(dict(mutable_parts(declared)))
-
-    def now(self) -> dict[Keys, Keys]:
-        """Where each of them is, and where it was at first."""
-        found = ((at, (id(part), form_of(part))) for at, part in mutable_parts(self._declared))
-        return {at: self._keys[mark] for at, mark in found if mark in self._keys}
-
-    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        return {at: self._parts[first] for at, first in origins.items() if first in self._parts}
-
-    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
-        """After a load. This script may have declared only a placeholder for a part, or none."""
-        loaded = dict(mutable_parts(self._declared))
-        self._know(self._parts | {first: loaded[at] for at, first in origins.items()})
-
-    def _know(self, parts: Mapping[Keys, Any]) -> None:
-        """An object under several keys keeps one, so that no load puts two parts into it."""
-        self._keys = {(id(part), form_of(part)): keys for keys, part in parts.items()}
-        self._parts = {keys: parts[keys] for keys in self._keys.values()}
-
-
-class FirstTensors:
-    """As `Origins`, for the tensors in an object's `state_dict`, or in a layer's extra state.
-
-    One that the object has had from the start may be another's too, and so is filled. They are held
-    weakly, since an object may replace them all in each step.
-    """
-
-    def __init__(self, owner: Any) -> None:
-        self._owner = owner
-        self._known: dict[int, tuple[weakref.ref[Any], Keys]] = {}
-        self.adopt({at: at for at in self._present()})
-
-    def now(self) -> dict[Keys, Keys]:
-        found = ((at, part, self._known.get(id(part))) for at, part in self._present().items())
-        return {at: known[1] for at, part, known in found if known and known[0]() is part}
-
-    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        alive = {first: part for ref, first in self._known.values() if (part := ref()) is not None}
-        return {at: alive[first] for at, first in origins.items() if first in alive}
-
-    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
-        for at, part in self._present().items():
-            self._known.pop(id(part), None)
-            if at in origins:
-                self._known[id(part)] = weakref.ref(part), origins[at]
-
-    def _present(self) -> dict[Keys, Any]:
-        own, parts = rooms_of(self._owner) or {}, mutable_parts(state_of(self._owner))
-        return {at: x for at, x in parts if isinstance(x, Tensor | np.ndarray) and at[0] not in own}
 
 
 class State:
@@ -111,6 +42,7 @@ class State:
             if hasattr(each, "state_dict") and not (isinstance(each, Optimizer) or name[0] == "(")
         }
         self._origins |= self._firsts
+        self._before_work: dict[str, dict[Keys, Keys]] = {}
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -119,7 +51,33 @@ class State:
         does that gives its attributes. All workers must save the same bytes."""
         self._incoming: Unpacking | None = None
 
+    @contextmanager
+    def being_read(self) -> Iterator[None]:
+        """Around work. A score may move a tensor and bring it back, and not every worker scores."""
+        self._before_work = {name: each.now() for name, each in self._firsts.items()}
+        try:
+            yield
+        finally:
+            self._overlook_work()
+            self._before_work = {}
+
+    def newly_freed(self) -> dict[str, str]:
+        """For this worker's note."""
+        return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
+
+    def count_left(self) -> int:
+        return sum(each.count_left() for each in self._firsts.values())
+
+    def note_freed(self, said: Mapping[str, str]) -> None:
+        for name, bits in said.items():
+            self._firsts[name].note_freed(int(bits, 16))
+
+    def _overlook_work(self) -> None:
+        for name, origins in self._before_work.items():
+            self._firsts[name].adopt(origins)
+
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
+        self._overlook_work()
         codes, listed = {}, []
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
@@ -127,6 +85,8 @@ class State:
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
+        if freed := {name: each.freed for name, each in self._firsts.items() if each.freed}:
+            codes[_FREED] = Packer().encode(freed)
         return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
@@ -140,17 +100,23 @@ class State:
 
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
+        self._overlook_work()
         codes = json.loads(header)
-        origins = Unpacking(json.dumps(codes[_ORIGINS]).encode()).state()
+        origins, freed = (
+            Unpacking(json.dumps(codes.get(key, {})).encode()).state() for key in (_ORIGINS, _FREED)
+        )
+        for name, firsts in self._firsts.items():
+            firsts.freed = freed.get(name, [])
+        self._theirs = dict(origins)
         # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
         origins |= {k: each.now() for k, each in self._firsts.items() if k not in origins}
-        self._theirs = origins
         self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
         ours = {k: rooms_of(each) for k, each in self._objects.items()}
         for name, homes in self._homes.items():
             rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
-            own = (ours[name] or {}) if name in self._firsts else {}
-            ours[name] = own | {"/".join(map(str, keys)): room for keys, room in rooms}
+            if name not in self._firsts:
+                del ours[name]
+            ours |= {"/".join(map(str, (name, *keys))): room for keys, room in rooms}
         return ours
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
@@ -168,10 +134,18 @@ class State:
             with blaming(f"loading the job's {name} into this script's"):
                 value = saved if _IS_ORDERED in incoming else in_order(saved, _keys_of(each))
                 keys = [*value] if type(value) is dict else []
-                load_into(each, value, self._homes.get(name), former)
+                load_into(each, value, self._sure_homes(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
-            each.adopt(self._theirs.get(name, {}))
+            if name in self._theirs:
+                each.adopt(self._theirs[name])
+        self._before_work = {name: self._firsts[name].now() for name in self._before_work}
+        self._homes = {}
+
+    def _sure_homes(self, name: str) -> dict[Keys, Any] | None:
+        """Not those that merely had room, which two keys of equal values must not come to share."""
+        homes, origins = self._homes.get(name), self._theirs.get(name, {})
+        return homes and {at: home for at, home in homes.items() if at in origins}
 
 
 def load_checkpoint(

@@ -12,6 +12,9 @@ The row with ten flushes gave **+0.57% ± 0.62** on its eight.
 [The guide](../docs/accuracy.md#a-speech-recognizer) lists the rows that have finished. **The whole gate has not run**, and we expect the row with ten resumes to be over the limit.
 `make accuracy STUDY=recognizer OPTIONS="--first-seed 201"` runs it.
 
+The later seeds do not replace the first. With no option the gate runs seeds 101 and up, and its last result on those is a failure.
+It has not run on either set since [widening](widening.md) and [even blocks](even-blocks.md), for which four cores were free for two hours.
+
 ## What it costs
 
 The six gated rows and their references would take about 45 core-hours, by an estimate from the first row. We had about 15, in the idle time of a shared Xeon.

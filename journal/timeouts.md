@@ -29,7 +29,7 @@ Snapshots and start-up have their own entries.
 | a closing worker waits 1 s for its last messages to be read | They are a commit and its gossip. |
 | probes of a link, 6 s | They run for a fixed time, and not for a number of bytes. |
 
-## Still a total
+## A worker on its way back
 
-`write_off_after`, 600 s, runs from the eviction, whether or not the worker is on its way back. A scheduler that takes nine
-minutes to start a worker leaves it little time to fetch its model.
+`write_off_after`, 600 s, once ran from the eviction, even while the worker fetched its model. Since e211120e a returning worker starts it afresh,
+as `test_a_worker_that_is_on_its_way_back_is_not_written_off` shows.

@@ -219,6 +219,25 @@ def test_a_discard_holds_for_a_late_worker_that_relays_a_newcomers_gradient(job)
     assert late.name in step.skipped and is_a_flush_of_ones_alone(step)
 
 
+NEEDS_A_VIEW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="until the end, only a new view lists it"
+)
+
+
+@pytest.mark.parametrize("closes", [True, pytest.param(False, marks=NEEDS_A_VIEW)])
+def test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down(job, closes):
+    *others, late = rings = job.found(3, SHAPES, straggler_wait=1)
+    job.each(rings, train)
+    job.coordinator.close()
+    for ring in others:
+        ring.discard(0)
+    for _ in range(4):
+        job.each(others, train)
+    if closes:
+        others[0].close()
+    assert late.name in [lost.worker for lost in others[0].write_offs]
+
+
 def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):
     (ring,) = job.found(1, SHAPES)
     first, second = train(ring), train(ring)

@@ -1,0 +1,28 @@
+"""What compression still loses, or spends beyond a sixteenth of float32's bytes."""
+
+import numpy as np
+import pytest
+
+SHAPES = {"weight": (64, 256)}
+
+
+def bytes_of_a_step(job, rings, factor=1.0):
+    before, rng = rings[0].bytes_sent, np.random.default_rng(rings[0].next_step)
+    given = np.float32(factor) * rng.standard_normal((len(rings), *SHAPES["weight"]), "f4")
+    job.each(zip(rings, given, strict=True), lambda it: it[0].allreduce({"weight": it[1]}))
+    return rings[0].bytes_sent - before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its error would spoil a later step")
+def test_a_spike_of_six_steps_loses_no_residual_with_the_wrappers_tuning(job):
+    rings = job.found(2, SHAPES, tuning={"stale_above": 16})
+    for size in [1] * 10 + [1e6] * 6 + [1] * 40:
+        bytes_of_a_step(job, rings, size)
+    assert not rings[0].write_offs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mask takes a bit for each value")
+def test_random_pruning_costs_little_more_than_the_entropy_of_its_mask(job):
+    rings, kept = job.found(2, SHAPES), np.random.default_rng(0).random(SHAPES["weight"]) > 0.3
+    dense, pruned = (sum(bytes_of_a_step(job, rings, it) for _ in range(20)) for it in (1, kept))
+    assert pruned < 1.3 * dense

@@ -24,7 +24,6 @@ Seen by testers, and not traced:
 - After Ctrl-C inside `backward()`, `replay()` and then a save failed once in some 120, on a crowded core. `next_missed` seems not to wait for a gradient that has already left.
   Some 1,000 turns with a timer's interrupt in or near `backward()`, then `replay()` and a save, on two workers, had no failure.
 - With SIGTERM raising on all workers, a save without `model.replay()` raised `CallMismatch` in 1 of 9 runs.
-- With the store frozen until the job ended, a dropped residual never appeared in `write_offs`.
 
 Traced, and no bug of ringsum's:
 

@@ -1,6 +1,6 @@
 # A batch adds variables under another thread's `getenv`
 
-**Open.**
+**Fixed** for `Job`. The integrations still add theirs, once.
 
 **Found by.** A reading of the code. With three native threads that resolved names without pause, 66 of 569 short jobs then died.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `alone()` adds both variables for each batch, and adding one may move them all. By reading, the integrations also add some after `join`.
 
-**Fix.** None has been tried. They could be set once, before any thread starts, and then only changed.
+**Fix.** A variable that is not set goes only into `os.environ`, where lhotse and WebDataset look, and not into the C library's list. To set both for good would mislead other libraries.
 
-**Test.** `test_reading_a_batch_adds_no_variable_to_the_environment` is expected to fail. It asserts the cause, since the crash is rare.
+**Cost.** A program that a dataset starts sees neither variable, where it saw 0 and 1. This uses a private attribute of `os.environ`.
+
+**Test.** `test_reading_a_batch_adds_no_variable_to_the_environment` asserts the cause, since the crash is rare. It now asks the C library.

@@ -4,10 +4,8 @@ import os
 import subprocess
 import sys
 
-from open_bugs import is_open
-
 SCRIPT = """
-import os, pathlib, torch
+import ctypes, os, pathlib, torch
 from ringsum.torch import Batches, Job
 
 class Items:
@@ -15,7 +13,8 @@ class Items:
         return 4
 
     def __getitem__(self, index):
-        seen.update(os.environ)
+        assert (os.environ["RANK"], os.environ["WORLD_SIZE"]) == ("0", "1")
+        seen.update(key for key in os.environ if ctypes.CDLL(None).getenv(key.encode()))
         return torch.ones(1)
 
 model, seen = torch.nn.Linear(1, 1), set()
@@ -26,7 +25,6 @@ pathlib.Path("added").write_text(" ".join(sorted(seen - before)))
 """
 
 
-@is_open("a-batch-adds-variables-under-a-resolver")
 def test_reading_a_batch_adds_no_variable_to_the_environment(tmp_path):
     env = {key: value for key, value in os.environ.items() if key not in ("RANK", "WORLD_SIZE")}
     subprocess.run([sys.executable, "-c", SCRIPT], cwd=tmp_path, env=env, check=True)

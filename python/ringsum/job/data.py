@@ -164,15 +164,23 @@ class Catalogue:
 @contextmanager
 def alone() -> Iterator[None]:
     """Or lhotse and WebDataset would split again, by these variables or else by a process group."""
-    before = {key: os.environ[key] for key in _ALONE if key in os.environ}
-    os.environ.update(_ALONE)
+    # Adding a variable may move them all, under another thread's `getenv`. Changing one cannot.
+    # So only Python's copy gets those that are not set.
+    copy: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
+    before = {key: os.getenv(key) for key, value in _ALONE.items() if os.getenv(key) != value}
+    for key, old in before.items():
+        if old is None:
+            copy[key.encode()] = _ALONE[key].encode()
+        else:
+            os.environ[key] = _ALONE[key]
     try:
         yield
     finally:
-        # Adding a variable may move them all, under another thread's `getenv`. Changing one cannot.
-        for key in _ALONE.keys() - before:
-            os.environ.pop(key, None)
-        os.environ.update(before)
+        for key, old in before.items():
+            if old is None:
+                copy.pop(key.encode(), None)
+            else:
+                os.environ[key] = old
 
 
 def digest_of(value: object) -> str:

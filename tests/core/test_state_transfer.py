@@ -248,6 +248,18 @@ def test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model(job: Job)
     assert joiner.loads == 0
 
 
+def test_the_wait_for_an_offer_leaves_the_first_chunk_a_whole_timeout(job: Job) -> None:
+    donor, delays = Model(0), [7]
+    ring = job.join("w0", {}, workers=1, state=donor)
+    pending = job.start(job.join, "x0", {}, workers=1, state=Model(1), join_timeout=13)
+    donor.before_read = lambda: time.sleep(delays.pop() if delays else 0)
+    time.sleep(5)
+    while not pending.done():
+        list(ring.catch_up())
+        time.sleep(0.001)
+    assert pending.exception() is None
+
+
 def test_a_list_of_arrays_is_a_state(job: Job) -> None:
     def start(rank: int) -> list[np.ndarray]:
         state = [np.full((300, 7), rank, np.float16), np.array(rank), np.full(3, rank == 0)]

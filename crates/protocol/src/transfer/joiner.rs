@@ -34,6 +34,7 @@ pub struct Joiner {
     verdict: Option<Verdict>,
     /// The last time that anything moved.
     pub progressed: Duration,
+    has_had_offer: bool,
     /// How long we stay for others that are getting nowhere with the first model.
     patience: Duration,
     reports: Reports,
@@ -60,6 +61,7 @@ impl Joiner {
             doubts: Doubts::default(),
             verdict: None,
             progressed: now,
+            has_had_offer: false,
             patience: Duration::ZERO,
             reports: Reports::default(),
         }
@@ -225,6 +227,10 @@ impl Joiner {
                     && (*ring == context.view.ring || self.is_first_model(manifest))
                 {
                     self.search = None;
+                    // Later ones may all come to nothing.
+                    if !std::mem::replace(&mut self.has_had_offer, true) {
+                        self.progressed = now;
+                    }
                     self.accept(manifest.clone(), from, relay.clone(), context);
                 } else if let Some(search) = &mut self.search {
                     search.answered(from, if_stuck, &answer, now);

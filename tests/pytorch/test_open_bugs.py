@@ -1,11 +1,11 @@
 """Bugs that are known and not fixed. Each has a file in the journal."""
 
-import copy
 import itertools
 
 import pytest
 import torch
-from ringsum.torch import Loader, Unsupported
+from ringsum import Error
+from ringsum.torch import Diverged, Loader, Unsupported
 from torch import nn
 from torch.utils.data import DataLoader
 
@@ -56,32 +56,37 @@ def test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers(job, wrap):
     assert sorted(first + second + train(0, 1, saved)[0]) == [*range(8)]
 
 
-@is_open("a-skip-in-the-saving-step-is-not-saved", AssertionError)
-def test_a_resume_is_exact_though_the_saving_step_was_skipped(wrap):
-    def run(saved=None):
-        model, saves = wrap(nn.Linear(128, 128), job=f"j{bool(saved)}"), {}
-        if saved:
-            model.load_state_dict(saved[0])
-            model.ringsum_state.load_state_dict(saved[1])
-        model.flush_every(6)
-        for step in model.steps(9):
-            model(torch.randn(8, 128)).square().mean().backward()
-            if step not in (3, 5):
-                model.optimizer.step()
-            model.zero_grad()
-            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
-        return saves
+@is_open("ctrl-c-ends-a-short-step", Error)
+def test_a_collective_can_be_repeated_after_ctrl_c(wrap):
+    class Interrupting:
+        def __reduce__(self):
+            raise KeyboardInterrupt
 
-    whole = run()
-    assert run(whole[6])[9][1]["exact"] == whole[9][1]["exact"]
+    collectives = wrap(nn.Linear(1, 1)).collectives
+    with pytest.raises(KeyboardInterrupt):
+        collectives.gather_objects(Interrupting())
+    assert collectives.gather_objects(1) == {"w0": 1}
 
 
 @is_open("running-statistics-saw-repeats", AssertionError)
-def test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead(wrap):
+def test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead(wrap):
     model = wrap(nn.BatchNorm1d(1))
     inner = DataLoader(torch.arange(16.0)[:, None], 4, drop_last=True)
     batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
     for _ in range(2):
         ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
-        sum(model(batch).sum() for batch, _ in ahead).backward()
+        sum(model.module(batch).sum() for batch, _ in ahead).backward()
     assert model.module.num_batches_tracked == 4
+
+
+@is_open("an-addition-between-passes-was-not-averaged", Diverged)
+def test_one_worker_may_drop_a_gradient_between_two_passes(job, wrap):
+    def run(rank):
+        model = wrap(nn.Linear(128, 128), None, rank, 2)
+        model(torch.ones(128)).sum().backward()
+        if rank:
+            model.module.weight.grad = None
+        model(torch.ones(128)).sum().backward()
+        return model.module.weight.grad
+
+    assert torch.equal(*job.each(range(2), run))

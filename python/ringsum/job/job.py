@@ -149,6 +149,7 @@ class Job:
         self._running: tuple[Machine, Checkpoints, Rounds] | None = None
         self._drill = drill = Drill.ordered()
         if drill:
+            self._options.pop("record", None)
             self._location, self._sinks = drill.folder, sinks_for(drill.write)
             self._objects["(drill)"], self._options["straggler_wait"] = drill.made, math.inf
             self.every(lambda: drill.after_step(self), steps=1)
@@ -364,6 +365,8 @@ class Job:
         machine, checkpoints = self._applying("save()")
         machine.course.saves_asked += 1
         checkpoints.want(tag)
+        if self._drill:
+            self.log(**{"job.save": tag})
 
     def stop(self) -> None:
         """Ends the job after this step, and the tasks that are due with it."""

@@ -18,13 +18,24 @@ from typing import Any
 import numpy as np
 import torch
 
+from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.launchers import is_restart
 from ringsum.job.contents import differ_by_rounding
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.order import SHARD_ORDER
-from ringsum.job.parts import Parts, differ, parts_of, steady_columns, total_of, varies
+from ringsum.job.parts import (
+    READS_OF_A_RANGE,
+    Parts,
+    differ,
+    lie_apart,
+    parts_of,
+    ranges_of,
+    steady_columns,
+    total_of,
+    varies,
+)
 from ringsum.torch.contents import tensors_in
 
 logger = logging.getLogger("ringsum")
@@ -34,6 +45,8 @@ _READS = 3
 """Of each item. Random augmentation is most unlikely to give every item so often alike."""
 _FIRST_ITEMS, _LEAST_ITEMS, _MOST_ITEMS = 6, 12, 32
 _SECONDS_FOR_A_READ = 20.0
+_SECONDS_FOR_A_CACHE = 600.0
+"""An evaluation's first read may fill one, which a kill would leave half written."""
 _SECONDS_FOR_MORE = 3.0
 """After so long, no items but the first are read."""
 _GOLDEN = (5**0.5 - 1) / 2
@@ -60,7 +73,11 @@ class Sample:
     """A part of the state. A copy or a checkpoint whose items are not this worker's is refused."""
 
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
-        self._data, self._is_accepted = data, _is_accepted(accept)
+        # Another size of batch leaves a dataset's items where they were.
+        names = [name for name in accept if name != "data.order" or not data.is_indexed]
+        self._data, self._is_accepted = data, _is_accepted(names)
+        self._expects_new_items = 0 < accepted_names(()).count(_NAME) == names.count(_NAME)
+        """This launch accepts them. A script that does so says that they keep changing."""
         self._ours = _read(data)
         if (contents := data.sources[0].contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
@@ -71,7 +88,7 @@ class Sample:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if not self._is_accepted and (
-            self._has_other_floats(state) or _is_other(self._data, self._ours, state)
+            _has_other_floats(self._ours, state) or _is_other(self._data, self._ours, state)
         ):
             raise JobError(
                 "this worker's data gives other items than the job's did, at the same places. "
@@ -80,28 +97,22 @@ class Sample:
             )
         self._launch, self._jobs = self._jobs, state
 
-    def begin(self) -> None:
-        """When a new job starts on several workers."""
-        if not self._is_accepted:
-            _check_comparable("train", self._jobs)
-
     def readable(self, source: int) -> Readable:
         return Readable(max(each["readable"][source] for each in (self._jobs, self._ours)))
 
-    def resume(self) -> None:
+    def resume(self, *, has_new_data: bool = False) -> None:
         """From now on the job's items are those that this launch's first workers agreed on."""
         keys = () if self._is_accepted else ("items", "columns")
         unread = [key for key in keys if key in self._jobs and not self._launch[key]]
-        self._jobs = self._launch | {key: self._jobs[key] for key in unread}
+        kept = {key: self._jobs[key] for key in unread}
+        if "readable" in self._jobs and not has_new_data:
+            kept["readable"] = [*map(max, self._jobs["readable"], self._launch["readable"])]
+        self._jobs = self._launch | kept
 
-    def _has_other_floats(self, state: dict[str, Any]) -> bool:
-        if "bits" not in state or self._ours.get("bits") in (None, state["bits"]):
-            return False
-        sums = (np.frombuffer(each["sums"]).reshape(2, -1) for each in (state, self._ours))
-        if not differ_by_rounding(*sums):
-            return True
-        logger.warning("this worker's data has other floats than the job's, but only by rounding")
-        return False
+    def is_new(self) -> bool:
+        """Before `resume`: this launch has other items than its checkpoint, and accepts that."""
+        pair = self._launch, self._jobs
+        return self._expects_new_items and (_differ(*pair) or _has_other_floats(*pair))
 
 
 class ScoredSamples:
@@ -109,11 +120,10 @@ class ScoredSamples:
 
     def __init__(self, data: Mapping[str, Data], accept: Sequence[str], training: Data) -> None:
         self._data, self._is_accepted = data, _is_accepted(accept)
-        # Among data with loaders, data with none has no safe place for its sample. A fork would
-        # move its open files, and a file that it opened here would be shared by all later loaders.
-        forks = any(each.num_workers for each in (training, *data.values()))
         self._ours = {
-            name: _unread() if forks and not each.num_workers else _read(each)
+            name: _read(each, _SECONDS_FOR_A_CACHE)
+            if _is_safe(each, [training, *data.values()])
+            else _unread()
             for name, each in data.items()
         }
         self._runs = self._loaded = self._ours
@@ -124,9 +134,13 @@ class ScoredSamples:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._loaded = state
 
-    def begin(self) -> None:
-        for name, found in () if self._is_accepted else self._runs.items():
-            _check_comparable(name, found)
+    def resume(self) -> None:
+        """Data that the checkpoint's run could read is in an outage if it fails now."""
+        self._runs = {
+            name: found
+            | {"readable": max(found["readable"], self._loaded.get(name, found)["readable"])}
+            for name, found in self._runs.items()
+        }
 
     def readable(self, name: str) -> Readable:
         return Readable(max(each[name]["readable"][0] for each in (self._runs, self._ours)))
@@ -147,14 +161,14 @@ def _is_accepted(accept: Sequence[str]) -> bool:
     return any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
 
 
-def _check_comparable(name: str, found: _Found) -> None:
-    if found["is_blind"]:
-        raise JobError(
-            f"the items of {name} differ from read to read in all that tells them apart, so the "
-            "job cannot see whether each worker has all of them, or only a part for its rank. "
-            "Augment with the global generators, which the job seeds, or give each item its "
-            f'index. If every worker does have all, give Job accept=["{_NAME}"]'
-        )
+def _has_other_floats(ours: _Found, theirs: _Found) -> bool:
+    if "bits" not in theirs or ours.get("bits") in (None, theirs["bits"]):
+        return False
+    sums = (np.frombuffer(each["sums"]).reshape(2, -1) for each in (theirs, ours))
+    if not differ_by_rounding(*sums):
+        return True
+    logger.warning("this worker's data has other floats than the job's, but only by rounding")
+    return False
 
 
 def _is_other(data: Data, ours: _Found, theirs: _Found) -> bool:
@@ -165,14 +179,22 @@ def _is_other(data: Data, ours: _Found, theirs: _Found) -> bool:
 def _differ(one: _Found, other: _Found) -> bool:
     differing = [a != b for a, b in zip(one["items"], other["items"], strict=False)]
     columns = (json.loads(each.get("columns") or "{}") for each in (one, other))
-    return 2 * sum(differing) > len(differing) or differ(*columns)
+    ranges = (json.loads(each.get("ranges") or "{}") for each in (one, other))
+    return 2 * sum(differing) > len(differing) or differ(*columns) or lie_apart(*ranges)
+
+
+def _is_safe(scored: Data, among: Sequence[Data]) -> bool:
+    """Data with no loaders must not be forked. But a file that it opened here would be shared by
+    all later forks: other data's loaders, or those of a stream's own DataLoader."""
+    forks = (each.num_workers or not each.is_indexed for each in among if each is not scored)
+    return bool(scored.num_workers) or not any(forks)
 
 
 def _unread() -> dict[str, Any]:
-    return {"items": [], "columns": "", "readable": [int(Readable.NONE)], "is_blind": False}
+    return {"items": [], "columns": "", "readable": [int(Readable.NONE)]}
 
 
-def _read(data: Data) -> dict[str, Any]:
+def _read(data: Data, seconds: float | None = None) -> dict[str, Any]:
     """Its `items` are digests of the first, if all of those can be read again and again alike."""
     catalogue = Catalogue(data, 0, "train", is_training=True)
     places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
@@ -184,15 +206,18 @@ def _read(data: Data) -> dict[str, Any]:
     first = _FIRST_ITEMS if data.is_indexed else len(places)
     digests, items = list[set[str]](), list[list[Parts]]()
     deadline = time.monotonic() + _SECONDS_FOR_MORE
-    with closing(Loaders(catalogue)) as loaders, suppress(futures.TimeoutError):
+    with (
+        closing(Loaders(catalogue)) as loaders,
+        suppress(futures.TimeoutError),
+    ):
         loaders.renew(_NAME, keeps_shards=False)
         for place in places:
             if time.monotonic() > deadline and (len(items) >= first or not all(items)):
                 break
-            reads = _read_again(loaders, *place)
+            reads = _read_again(loaders, *place, seconds or _SECONDS_FOR_A_READ)
             digests.append({_digest(each) for each in reads})
             items.append([parts_of(each.checksums or each.batch()) for each in reads])
-    columns, contents = steady_columns(items), data.sources[0].contents
+    columns = steady_columns(items)
     is_steady = all(len(each) == 1 for each in digests[:first])
     is_blind = any(len(each) > 1 for each in digests) and not any(map(varies, columns.values()))
     sources = {batch.unit for batch, _ in compress(places, items)}
@@ -201,14 +226,16 @@ def _read(data: Data) -> dict[str, Any]:
         "items": [min(each) for each in digests[:first]] if is_steady else [],
         "columns": json.dumps(columns) if columns else "",
         "readable": [(at in sources) + is_sound for at in range(len(data.sources))],
-        "is_blind": is_blind and data.is_indexed and not (contents and contents.is_whole),
+        "ranges": json.dumps(ranges_of(items)) if is_blind and data.is_indexed else "",
     }
 
 
-def _read_again(loaders: Loaders, batch: BatchId, unit: Any) -> list[Read]:
-    reads = []
-    for _ in range(_READS):
-        reads.append(read := loaders.read(batch, unit).result(_SECONDS_FOR_A_READ))
+def _read_again(loaders: Loaders, batch: BatchId, unit: Any, seconds: float) -> list[Read]:
+    reads: list[Read] = []
+    for count in range(READS_OF_A_RANGE if loaders.catalogue.data.is_indexed else _READS):
+        if count == _READS and len({each.pickled for each in reads}) == 1:
+            break
+        reads.append(read := loaders.read(batch, unit).result(seconds))
         if read.pickled is None:
             return []
     return reads

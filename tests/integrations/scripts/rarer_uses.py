@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import sys
-import time
 from datetime import timedelta
 
 import lightning
@@ -197,7 +196,8 @@ def lightning_ends_the_update_in_which_sigterm_comes():
                 signal.raise_signal(signal.SIGTERM)
                 for child in multiprocessing.active_children():  # As a scheduler signals them.
                     os.system(f"kill -TERM {child.pid}")
-                    time.sleep(30)  # PyTorch raises here once it has seen that process die.
+                    os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+                    signal.raise_signal(signal.SIGCHLD)  # PyTorch's handler would raise.
             self.net[0].bias.data.fill_(self.global_step)
 
     class Saving(lightning.Callback):

@@ -139,6 +139,17 @@ def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(f
     assert_ends_alike(ours, stock)
 
 
+@pytest.mark.xfail(strict=True, reason="Lightning's count of batches is kept, and not its samples")
+def test_lightning_ends_its_epoch_whole_on_fewer_workers(tmp_path):
+    more = BY_STEPS["lightning"]
+    made = batches(swept("lightning", tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
+    command = [str(HERE / "scripts/swept_lightning.py")]
+    rest = batches(run(None, tmp_path, workers=1, command=command, more=more).succeeded())
+    epoch = [made[rank, step] for rank in (0, 1) for step in (5, 6)]
+    epoch += [rest[0, step] for step in range(7, 11)]
+    assert sorted(sample for batch in epoch for sample in batch) == [*range(16)]
+
+
 @pytest.mark.xfail(strict=True, reason="a flush is agreed one step ahead")
 @pytest.mark.parametrize(("data", "step"), [("stream", 4), ("plain", 1)])
 def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, tmp_path):
@@ -154,7 +165,6 @@ def test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch(tmp_path):
     assert_ends_alike(swept("accelerate", tmp_path / "ours", more=more, **kill), stock)
 
 
-@pytest.mark.xfail(strict=True, reason="PyTorch raises wherever it is when such a process dies")
 def test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too(tmp_path):
     case = "lightning_ends_the_update_in_which_sigterm_comes"
     command = [str(HERE / "scripts/rarer_uses.py"), case]

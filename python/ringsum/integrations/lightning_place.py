@@ -1,12 +1,15 @@
 """Keeps Lightning's place in its training data, of which Lightning alone keeps only a count."""
 
+import logging
 import math
 from collections.abc import Mapping
+from copy import deepcopy
 from dataclasses import replace
 from typing import Any
 
 from torch import Tensor
 
+from ringsum.integrations import lightning_counts as counts
 from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
 from ringsum.integrations.generators import State, only_globals
@@ -17,6 +20,13 @@ from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import fabric, pl
 from ringsum.integrations.telling import Teller
 from ringsum.torch.data.samplers import is_stream
+
+logger = logging.getLogger("ringsum")
+
+_REST_IS_DROPPED = (
+    "the checkpoint's fit stopped inside an epoch, and ran that epoch's end. As under DDP, the "
+    "rest of it is left out. Give resume_in_epoch=True to have such a stop keep its batch"
+)
 
 
 class Place:
@@ -42,6 +52,8 @@ class Place:
         """Of this epoch, once its end is in sight. Where nothing is read ahead, the last one's."""
         self._last_length: float = math.inf
         self._may_read_ahead = self._ends_an_epoch = self.is_making_loaders = False
+        self._is_cut_short = self._has_trained = False
+        """The fit has stopped inside this epoch, and this launch has begun a batch."""
         self._fresh: list[State] = []
         self._made = 0
         """So many loaders of this epoch."""
@@ -77,11 +89,17 @@ class Place:
         self._loaded = [*map(marks.own, saved.get("marks", ()))]
         self._fresh = [each.fresh for each in self._loaded] or self._fresh
         epochs, progress = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
+        if saved.get("is_cut_short") and self._loaded and self._loaded[0].between is None:
+            counts.reopen_the_epoch(loop)
+        elif saved.get("is_cut_short") and self._trainer.is_global_zero:
+            logger.warning(_REST_IS_DROPPED)
+        if counts.IS_2_4:
+            counts.spare_repeats(loop, self._loop.epoch_loop)
         self._next_epoch = max(epochs["started"], epochs["processed"])
-        batches = _counted(loop, self._trainer.accumulate_grad_batches)
+        batches = counts.counted(loop, self._trainer.accumulate_grad_batches)
         if batches is None:
             self._is_resuming = progress["is_last_batch"]
-            _rewind(loop, progress["current"]["processed"])
+            counts.rewind(loop, progress["current"]["processed"])
             # Lightning then throws its first pass away, which uses up a sampler's loaded place.
             is_complete = progress["current"]["completed"] == progress["current"]["processed"]
             self._ends_an_epoch = is_complete and epochs["started"] > epochs["processed"]
@@ -90,18 +108,19 @@ class Place:
             self._unchecked = Mark(batches, seed=old.seed if old else None)
             if self._loaded and len(saved["marks"][0]) != self._trainer.world_size:
                 self._loaded = [each.moved_to(batches) for each in self._loaded]
-            _rewind(loop, batches)
+            counts.rewind(loop, batches)
 
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
         """All call it."""
         own = (self._is_resuming and self._loaded) or self._marks(loop)
         logged = self._trainer._logger_connector._callback_metrics
         metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
-        return {"marks": marks.gathered(own), "metrics": metrics, "length": self._last_length}
+        epoch = {"length": self._last_length, "is_cut_short": self._is_cut_short}
+        return {"marks": marks.gathered(own), "metrics": metrics} | epoch
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
-        vars(self._loop)["on_advance_start"] = self._begin_epoch
+        vars(self._loop).update(on_advance_start=self._begin_epoch, advance=self._run_epoch)
         # A place that the script saves would be ahead of the training.
         self._may_read_ahead = not _script_has(self._trainer, "on_save_checkpoint", "state_dict")
         for index, data in enumerate(self._followed()[: len(self._loaded)]):
@@ -116,7 +135,7 @@ class Place:
     def note_batch(self, needs_the_end: bool) -> None:
         """As a batch begins. Only the passes that Lightning itself reads are followed."""
         fetcher, combined = self._loop._data_fetcher, self._loop._combined_loader._iterator
-        step = self._trainer.accumulate_grad_batches
+        step, self._has_trained = self._trainer.accumulate_grad_batches, True
         readings = [each for each in combined.iterators if isinstance(each, Reading)]
         for data, record in zip(self._followed(), (each.record for each in readings), strict=True):
             if not data.trained or data.trained[-1][1] is not record:
@@ -153,7 +172,11 @@ class Place:
 
     def _marks(self, loop: Mapping[str, Any]) -> list[Mark]:
         followed = self._followed()
-        if (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
+        if self._is_cut_short and self._may_reopen():
+            counts.reopen_the_epoch(
+                loop := {**loop, "epoch_progress": deepcopy(loop["epoch_progress"])}
+            )
+        if (batches := counts.counted(loop, self._trainer.accumulate_grad_batches)) is None:
             own = [each.passes.mark_between() for each in followed]
         else:
             own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
@@ -161,6 +184,12 @@ class Place:
             replace(mark, fresh=fresh, told=x.teller.number, script_tells=x.teller.is_needless)
             for mark, fresh, x in zip(own, self._fresh, followed, strict=False)
         ]
+
+    def _may_reopen(self) -> bool:
+        """The epoch's end then runs twice, and a stream is read up to its place."""
+        is_indexed = all(each.passes.is_indexed for each in self._followed())
+        is_harmless = is_indexed and not _script_has(self._trainer, "on_train_epoch_end")
+        return is_harmless if self._is_wanted is None else self._is_wanted
 
     def _take_up(self, data: Followed, mark: Mark) -> Mark:
         """Before any hook of an epoch, since those may change the loader."""
@@ -175,6 +204,7 @@ class Place:
     def _begin_epoch(self) -> None:
         epoch, self.stream_length = self._loop.epoch_progress.current.processed, math.inf
         self._is_resuming &= epoch < self._next_epoch
+        self._is_cut_short = False
         for data in self._followed():
             data.trained.clear()
             data.resumed.clear()
@@ -182,6 +212,17 @@ class Place:
         type(self._loop).on_advance_start(self._loop)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
             self._resume_inside_the_epoch()
+
+    def _run_epoch(self) -> None:
+        trainer, steps = self._trainer, self._loop.epoch_loop
+        type(self._loop).advance(self._loop)
+        is_stopping = trainer.should_stop or 0 <= trainer.max_steps <= trainer.global_step
+        self._is_cut_short = is_stopping and not steps._num_ready_batches_reached()
+        watched = {each.monitor for each in trainer.lr_scheduler_configs if each.reduce_on_plateau}
+        is_first_end = self._has_trained or self._ends_an_epoch
+        if is_first_end and watched <= trainer._logger_connector._callback_metrics.keys():
+            # Lightning would not step those schedulers, and 2.4 would step the others twice.
+            self._loop._restarting &= self._is_wanted is False
 
     def _tell(self, teller: Teller, epoch: int) -> None:
         """A script that makes its loaders anew has made them for this epoch."""
@@ -241,23 +282,3 @@ def _script_has(trainer: Any, *hooks: str) -> bool:
     found = (getattr(owner, name) for owner in owners for name in hooks if hasattr(owner, name))
     packages = {str(getattr(each, "__module__", "")).partition(".")[0] for each in found}
     return not packages <= {"torch", "lightning", "pytorch_lightning"}
-
-
-def _counted(loop: Mapping[str, Any], accumulation: int) -> int | None:
-    """The batches whose gradients a checkpoint has, or None if that is all of its epoch's."""
-    epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
-    processed: int = batches["current"]["processed"]
-    is_last = batches["is_last_batch"] and processed == batches["current"]["ready"]
-    if is_last or epochs["started"] == epochs["processed"]:
-        return None
-    return processed - processed % accumulation
-
-
-def _rewind(loop: Mapping[str, Any], counted: int) -> None:
-    """A step that was under way begins again. Release 2.4 would repeat the batch that saved."""
-    batches = loop["epoch_loop.batch_progress"]
-    unapplied = batches["current"]["ready"] - counted
-    if unapplied or pl.__version__.startswith("2.4."):
-        batches["is_last_batch"] &= not unapplied
-        for counts in batches["current"], batches["total"]:
-            counts.update(dict.fromkeys(counts, counts["ready"] - unapplied))

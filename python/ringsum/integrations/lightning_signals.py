@@ -8,9 +8,12 @@ import os
 import re
 import signal
 import subprocess
-from collections.abc import Iterator
+import threading
+import weakref
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from ringsum.integrations import signals
 from ringsum.integrations.strategy import fabric, pl
@@ -36,6 +39,25 @@ def catch_slurms_warning() -> None:
         signal.signal(signal.SIGUSR1, signals.note)
 
 
+class _ChildsEnd:
+    """PyTorch raises wherever it is when a loader's process dies, as by a scheduler's SIGTERM.
+
+    The loader raises too, once it is asked for a batch that it does not have.
+    """
+
+    def __init__(self, usual: Any) -> None:
+        self._usual = usual
+        self.answers: Callable[[], _Answers | None] = lambda: None
+
+    def __call__(self, *arguments: object) -> None:
+        try:
+            self._usual(*arguments)
+        except RuntimeError as error:
+            if (answers := self.answers()) is None or answers.may_be_interrupted():
+                raise
+            logger.warning("%s", error)
+
+
 class _Answers:
     """The workers agree before a step's last hooks, so that all of them see `received_sigterm`."""
 
@@ -53,10 +75,15 @@ class _Answers:
         if not is_fit or self._trainer.validating or self._is_in_a_batch:
             self._trainer._signal_connector.received_sigterm = True
 
+    def may_be_interrupted(self) -> bool:
+        is_ending = signals.has_come(signal.SIGTERM) or self._trainer.received_sigterm
+        return not (self._is_in_a_batch or is_ending)
+
     def begin_batch(self) -> None:
         """Until the update has ended, a worker sees its own signal, as under DDP."""
         type(progress := self._steps.batch_progress).increment_ready(progress)
         self._is_in_a_batch = True
+        self._outlast_signalled_loaders()
         if signals.has_come(signal.SIGTERM):
             self._trainer._signal_connector.received_sigterm = True
 
@@ -101,6 +128,13 @@ class _Answers:
         except pl.utilities.exceptions.SIGTERMException:
             if not self._trainer.received_sigterm:
                 raise
+
+    def _outlast_signalled_loaders(self) -> None:
+        handler = signal.getsignal(signal.SIGCHLD)
+        if callable(handler) and threading.current_thread() is threading.main_thread():
+            if not isinstance(handler, _ChildsEnd):
+                signal.signal(signal.SIGCHLD, handler := _ChildsEnd(handler))
+            handler.answers = weakref.ref(self)
 
     def _agree(self) -> None:
         self._agreed = signals.agree(self._trainer.strategy.root_device)

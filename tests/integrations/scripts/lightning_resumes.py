@@ -195,7 +195,39 @@ class ASanityCheckThatCountsSteps(BatchesThatSetEpochLists):
         assert self.trainer.estimated_stepping_batches == 12
 
 
-def fit(kind, folder, checkpoint=None):
+class APlateauScheduler(BatchesThatSetEpochLists):
+    def training_step(self, batch):
+        self.log("flat", 1.0)
+        self.seen.append([self.global_step, self.trainer.optimizers[0].param_groups[0]["lr"]])
+        return super().training_step(batch)
+
+    def configure_optimizers(self):
+        optimizer = super().configure_optimizers()
+        scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
+        return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "flat"}
+
+
+class AStopInsideAnEpoch(BatchesThatSetEpochLists):
+    saving = ()
+
+    def on_train_batch_end(self, *_):
+        self.trainer.should_stop = self.global_step == self.stop
+
+
+class AStopByMaxSteps(BatchesThatSetEpochLists):
+    saving = ()
+
+    def on_train_start(self):
+        self.trainer.fit_loop.epoch_loop.max_steps = self.stop
+
+
+class AStopBeforeAnEpochsOwnEnd(AStopInsideAnEpoch):
+    def on_train_epoch_end(self):
+        pass
+
+
+def fit(kind, folder, checkpoint=None, stop=-1):
+    kind.stop = stop
     savers = [ModelCheckpoint(folder, "{step}", save_top_k=-1, **dict(kind.saving))]
     savers += [ModelCheckpoint("epochs", monitor="step")] * (kind.bits < 32)
     lightning.Trainer(
@@ -212,6 +244,9 @@ def fit(kind, folder, checkpoint=None):
 
 def compare(kind):
     whole = fit(kind, "out")
+    for stop in (2, 5) if kind.__name__.startswith("AStop") else ():
+        fit(kind, "out", stop=stop)
+        assert Path(f"out/step={stop}.ckpt").exists()
     checkpoints = sorted(Path("out").glob("*.ckpt"))
     assert len(checkpoints) >= 3
     for checkpoint in checkpoints:

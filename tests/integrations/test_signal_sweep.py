@@ -23,6 +23,7 @@ CASES = [
     ("transformers", "stream", BY_STEPS, [(KILL, 7)]),
     ("transformers", "random stream", {}, [(TERM, 6), (KILL, 10)]),
     ("transformers", "lhotse", {}, [(TERM, 6)]),
+    ("transformers", "shrinking", {}, [(TERM, 7), (TERM, 9)]),
     ("accelerate", "plain", {"accumulation": 2}, [(KILL, 5), (KILL, 7)]),
     ("accelerate", "plain", {"habit": "own count"}, [(KILL, 7)]),
     ("accelerate", "plain", {"habit": "break"}, [(KILL, 5)]),
@@ -65,8 +66,9 @@ def every_step(case):
 @pytest.mark.parametrize("case", CASES, ids=name_of)
 def test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp(case, tmp_path, request):
     framework, data, more, listed = case
-    if framework == "lightning" and version("lightning").startswith("2.4."):
-        request.applymarker(pytest.mark.xfail(reason="its resume steps a scheduler twice"))
+    if name_of(case) == "lightning stream saving" and version("lightning").startswith("2.4."):
+        reason = "this release runs a resumed epoch's on_train_epoch_start again"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     stock = swept(framework, tmp_path / "stock", data, more, stock=True).succeeded()
     last = stock.recorded("batch")[0][-1][0]
     for stops in every_step(case) if "FRAMEWORK_SWEEP" in os.environ else [listed]:

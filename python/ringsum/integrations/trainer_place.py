@@ -49,8 +49,10 @@ class _Followed:
 class Place(transformers.TrainerCallback):
     """For one call of `train()`. It comes before the script's callbacks."""
 
-    def __init__(self, trainer: transformers.Trainer) -> None:
-        self._trainer = trainer
+    def __init__(self, trainer: transformers.Trainer, saved: Mapping[str, Any]) -> None:
+        self._trainer, self.saved = trainer, saved
+        self._epoch_steps = self._shortfall = 0
+        """Trainer takes all epochs to be as long as the first. They have had so many steps less."""
         self._data = _Followed([])
         self._training: Pass | None = None
         self._loaded: tuple[int, Mark] | None = None
@@ -65,6 +67,9 @@ class Place(transformers.TrainerCallback):
 
         def followed() -> Proxy:
             data = _Followed(make())
+            if has_length(data.loader) and not self._epoch_steps:
+                accumulation = trainer.args.gradient_accumulation_steps
+                self._epoch_steps = math.ceil(len(data.loader) / accumulation)
             return Proxy(data.loader, data.read, set_epoch=data.set_epoch, _followed=data)
 
         def resumed(loader: Any, batches: int) -> Any:
@@ -77,15 +82,20 @@ class Place(transformers.TrainerCallback):
             self._resume(batches)
             return loader
 
+        def load_state(usual: Any = trainer._load_callback_state) -> None:
+            usual()
+            self._count_whole_epochs()
+
         with (
+            patch.object(trainer, "_load_callback_state", load_state),
             patch.object(trainer, "get_train_dataloader", followed),
             patch.object(trainer, "_load_rng_state", lambda x: has_loaded or load_generators(x)),
             patch.object(module, "skip_first_batches", resumed),
         ):
             yield
 
-    def load(self, folder: str, saved: Mapping[str, Any]) -> None:
-        self._folder, args = folder, self._trainer.args
+    def load(self, folder: str) -> None:
+        self._folder, args, saved = folder, self._trainer.args, self.saved
         if old := old_place(saved, args.gradient_accumulation_steps):
             self._loaded = old.epoch, Mark(old.batches, seed=old.seed)
         elif (path := Path(folder, "trainer_state.json")).exists():
@@ -103,8 +113,10 @@ class Place(transformers.TrainerCallback):
         training = self._training
         is_last = has_length(self._data.loader) and float(self._trainer.state.epoch or 0) % 1 == 0
         if training is None or is_last:
-            return {"marks": marks.gathered([self._data.passes.mark_between()])}
-        return {"marks": marks.gathered([training.mark(training.given)])}
+            mark = self._data.passes.mark_between()
+        else:
+            mark = training.mark(training.given)
+        return {"marks": marks.gathered([mark]), "shortfall": {self._epoch_steps: self._shortfall}}
 
     def can_resume(self) -> bool:
         """Whether a resume from here would get the batches that are due. It ends the pass."""
@@ -123,8 +135,23 @@ class Place(transformers.TrainerCallback):
         if self._training and not has_length(self._data.loader):
             state.epoch = self._data.epoch + self._training.given / self._nominal_batches(state)
 
-    def on_epoch_end(self, *_: Any, **__: Any) -> None:
+    def on_epoch_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         self._training = self._data.latest = None
+        if not control.should_training_stop:
+            self._shortfall = max(0, (self._data.epoch + 1) * self._epoch_steps - state.global_step)
+
+    def _count_whole_epochs(self) -> None:
+        """For those few lines in which Trainer works out its epoch and batch from its step."""
+        state = self._trainer.state
+        self._shortfall = self.saved.get("shortfall", {}).get(self._epoch_steps, 0)
+
+        def end(*arguments: Any) -> None:
+            del state.init_training_references
+            state.global_step -= self._shortfall
+            state.init_training_references(*arguments)
+
+        state.global_step += self._shortfall
+        state.init_training_references = end
 
     def _resume(self, batches: int) -> None:
         """Trainer would leave out so many. For a stream, that holds only in the first pass."""

@@ -88,7 +88,9 @@ class Trainer(transformers.Trainer):
         folder = resume_from_checkpoint
         if folder is True:
             folder = get_last_checkpoint(self.args.output_dir)
-        self._place = place = Place(self)
+        has_ours = folder and Path(folder, FILE).exists()
+        saved = torch.load(Path(folder, FILE), weights_only=True) if has_ours else {}
+        self._place = place = Place(self, saved)
         self.callback_handler.callbacks[:0] = place, (events := _Events(self, folder, place))
         try:
             with place.following(), pausing_on_sigterm(self) as self._pausing:
@@ -226,10 +228,8 @@ class _Events(transformers.TrainerCallback):
             **found,
         )
         if self._folder:
-            path = Path(self._folder, FILE)
-            saved = torch.load(path, weights_only=True) if path.exists() else {}
-            hooks.load_state_dict(saved)
-            self._place.load(self._folder, saved)
+            hooks.load_state_dict(self._place.saved)
+            self._place.load(self._folder)
 
     def on_log(self, args: Any, state: Any, *_: Any, logs: Any, **__: Any) -> None:
         """After its last log, Trainer would delete the newest checkpoint file by file."""

@@ -85,6 +85,22 @@ class Stream(data.IterableDataset):
         return (TRAINING[index] for index in dice.sample(range(COUNT), COUNT)[self.part])
 
 
+class Shrinking:
+    """As with batches by duration, later epochs have fewer."""
+
+    epoch = 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __len__(self):
+        return STEPS - bool(self.epoch)
+
+    def __iter__(self):
+        order = np.random.default_rng(self.epoch).permutation(COUNT).reshape(-1, BATCH)
+        return iter(order[trial.rank() :: 2][: len(self)].tolist())
+
+
 class Cuts(data.Dataset):
     def __getitem__(self, cuts):
         return data.default_collate([TRAINING[int(cut.id[-4:])] for cut in cuts])
@@ -93,6 +109,8 @@ class Cuts(data.Dataset):
 def loader(part=slice(None)):
     if "stream" in options.data:
         return data.DataLoader(Stream(part), BATCH)
+    if options.data == "shrinking":
+        return data.DataLoader(TRAINING, batch_sampler=Shrinking())
     if options.data == "lhotse":
         from lhotse import CutSet
         from lhotse.dataset import SimpleCutSampler

@@ -18,10 +18,10 @@ class Own(Trainer):
         if options.data in ("plain", "grouped"):
             return super().get_train_dataloader()
         loader = swept.loader()
-        if options.data != "lhotse":
+        if options.data not in ("lhotse", "shrinking"):
             return self.accelerator.prepare(loader)
         if options.stock:
-            loader.set_epoch = loader.sampler.set_epoch
+            loader.set_epoch = (loader.batch_sampler or loader.sampler).set_epoch
         return loader
 
     def _get_train_sampler(self, *args):

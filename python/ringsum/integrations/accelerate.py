@@ -4,6 +4,7 @@ import logging
 import os
 import threading
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -16,6 +17,7 @@ from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
+from ringsum.integrations.generators import State
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.numbering import Numbering
 from ringsum.torch.data.prefetch import loading_settings
@@ -109,18 +111,24 @@ class Accelerator(accelerate.Accelerator):
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
         if isinstance(data_loader, epochs.Epochs):
             return data_loader
+        early: State = {}
         is_balanced = self._lengths is not None and not self._loaders
         if _has_unbatched_sampler(data_loader) and not (self.dispatch_batches or is_balanced):
             prepared = _with_its_sampler(self, data_loader)
         elif self._lengths is None or self._loaders:
-            prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
+            with (
+                epochs.noting_an_early_pass(early)
+                if self.use_stateful_dataloader
+                else nullcontext()
+            ):
+                prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
         else:
             check_is_plain(data_loader.sampler, RandomSampler, SequentialSampler)
             order = {"seed": broadcast_object_list([torch.initial_seed() % 2**32])[0]}
             order["shuffle"] = isinstance(data_loader.sampler, RandomSampler)
             batches = BalancedBatches(data_loader, self._lengths, data_loader.batch_size, **order)
             prepared = on_device(self, rebatched(data_loader, batches))
-        self._loaders.append(epochs.extended(prepared, self._trained))
+        self._loaders.append(epochs.extended(prepared, self._trained, early))
         return self._loaders[-1]
 
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:

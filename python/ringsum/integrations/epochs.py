@@ -4,10 +4,11 @@ import logging
 import math
 import secrets
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard
@@ -17,13 +18,22 @@ from torch.utils.data import RandomSampler
 from ringsum.core import files
 from ringsum.integrations import marks
 from ringsum.integrations.batches import OldPlace, old_place
-from ringsum.integrations.generators import parts_of
+from ringsum.integrations.generators import Generators, State, held_generators, parts_of
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes
 from ringsum.torch.data.old_states import is_unclear
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
+
+_LIKE_LOOPS = (
+    "the checkpoint is from loop %d over loader.epochs(%d), and this launch's first such loop goes "
+    "on from it. Have the script leave out the stages that it has finished"
+)
+_NO_PLACE = (
+    "prepared loader %d was read in training outside its epochs(), so it begins again. To keep "
+    "its place too, write: for epoch, _ in zip(first.epochs(n), second.epochs(n))"
+)
 
 
 @dataclass
@@ -34,6 +44,8 @@ class Place:
     """The generator that shuffles, as the epoch began, in a checkpoint that has no marks."""
     is_unclear: bool = False
     """An old checkpoint does not say whether the last epoch's end had been run."""
+    loops: Sequence[int] = ()
+    """The argument of each call of `epochs()` until the checkpoint, as for a script's stages."""
 
 
 class Epochs:
@@ -56,12 +68,19 @@ class Epochs:
     _training: Pass | None = None
     """The pass of that epoch in which a model has stepped."""
     _latest: Pass | None = None
+    _loops: tuple[int, ...] = ()
+    _unfollowed = 0
+    """Open passes outside `epochs()`."""
+    _trains_unfollowed = False
     _counts_itself = _is_read = _has_trained = False
     _reads_with_grad = False
     """If the checkpoint's pass did, a pass without gradients is not the one that resumes it."""
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that it goes on from a state that was loaded before it."""
+        self._loops += (int(total),)
+        if self._loaded and self._is_finished_stage(self._loaded.loops):
+            return
         self._begin(start := self._known() or Place())
         self.is_in_epochs, self._counts_itself = True, False
         try:
@@ -119,6 +138,7 @@ class Epochs:
             self._training = self._open[-1]
         self._training = self._training or self._latest
         self._has_trained |= self._is_read
+        self._trains_unfollowed |= self._unfollowed > 0
 
     def load_place(self, place: Place) -> None:
         """As under DDP, going back to an earlier state does not send a running loop back."""
@@ -138,7 +158,11 @@ class Epochs:
         is_score = self.is_resuming and self._reads_with_grad and not torch.is_grad_enabled()
         is_look = is_score or self._training in self._open
         if is_look or not (self.is_in_epochs or self._counts_itself):
-            yield from begin()
+            self._unfollowed += not is_look
+            try:
+                yield from begin()
+            finally:
+                self._unfollowed -= not is_look
             return
         if self._counts_itself and (self._loaded or not self._start or self._has_ended()):
             if not self._loaded:
@@ -162,7 +186,21 @@ class Epochs:
         if record.given == record.skipped:  # The checkpoint was from the epoch's last step.
             self._training = self._training or record
 
+    def _is_finished_stage(self, saved: Sequence[int]) -> bool:
+        """A script may also leave out such loops by itself, and go straight to the checkpoint's."""
+        if len(self._loops) >= len(saved):
+            return False
+        total = self._loops[-1]
+        if total != saved[-1] and self._loops == tuple(saved[: len(self._loops)]):
+            return True
+        if total == saved[len(self._loops) - 1]:
+            logger.warning(_LIKE_LOOPS, len(saved), total)
+        self._loops = *saved[:-1], total
+        return False
+
     def _end_the_epoch(self) -> None:
+        if self._start and not self._latest:  # As after a zip whose first loader had ended.
+            self.passes.generators.restore(held_generators(self._start.mark.now))
         for note, token in self._undecided:
             with suppress(FileNotFoundError):  # That checkpoint has been removed.
                 note.write_text(token)
@@ -220,11 +258,25 @@ class _Dispatcher(Epochs, DataLoaderDispatcher):
 _UNKNOWN = Place()
 
 
-def extended(prepared: Any, trained: Sequence[Any]) -> Epochs:
+@contextmanager
+def noting_an_early_pass(before: State) -> Iterator[None]:
+    """Accelerate asks a stateful loader for its state as it prepares it, which draws an order."""
+    from torchdata.stateful_dataloader import StatefulDataLoader  # type: ignore[import-untyped]
+
+    def state_dict(loader: Any, usual: Any = StatefulDataLoader.state_dict) -> Any:
+        before.update(before or Generators(loader).everything())
+        return usual(loader)
+
+    with patch.object(StatefulDataLoader, "state_dict", state_dict):
+        yield
+
+
+def extended(prepared: Any, trained: Sequence[Any], early: State) -> Epochs:
     """It shares all its attributes with `prepared`, which Accelerate saves and loads."""
     loader = object.__new__(_Dispatcher if isinstance(prepared, DataLoaderDispatcher) else _Shard)
     loader.__dict__ = vars(prepared)
     loader.trained, loader.passes, loader._open = trained, passes_of(prepared), []
+    loader.passes.early = early
     return loader
 
 
@@ -261,6 +313,10 @@ def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
         "token": secrets.token_hex(8),
         "batch_sizes": [*map(_batch_size, loaders)],
         "reads_with_grad": [each._reads_with_grad for each in loaders],
+        "loops": [[*(x._loaded.loops if x._loaded else x._loops)] for x in loaders],
+        "unfollowed": [
+            index for index, x in enumerate(loaders) if x._trains_unfollowed and x._unfollowed
+        ],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
 
@@ -292,6 +348,11 @@ def load(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> b
         places.append(each and Place(each["epoch"], mark, each["order"]))
     if old := old_place(saved, GradientState().num_steps):
         places = [_upgraded(saved["loader"], old)] * len(loaders)
+    for place, loops in zip(places, saved.get("loops", ()), strict=False):
+        if place:
+            place.loops = loops
+    for index in saved.get("unfollowed", ()) if any(places) else ():
+        logger.warning(_NO_PLACE, index)
     # A loader of a script that keeps places, or has made no step, has none until its loop begins.
     unbegun = Place() if any(places) or {*saved.get("steps", ())} == {0} else _UNKNOWN
     for index, loader in enumerate(loaders):

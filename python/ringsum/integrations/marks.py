@@ -36,6 +36,8 @@ class Mark:
     """Of the first batch, and of all that have counted."""
     seed: int | None = None
     """By which a release from before lockstep drew the order."""
+    early: State = field(default_factory=dict)
+    """The generators as Accelerate prepared a stateful loader, if that began the pass."""
     fresh: State = field(default_factory=dict)
     """The loader's counts and flags as the run's first launch made it."""
     told: int | None = None
@@ -76,7 +78,7 @@ def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
         return {k: v for k, v in states[0].items() if all(each.get(k) == v for each in states)}
 
     between = None if first.between is None else shared("between")
-    states: Any = {name: shared(name) for name in ("opening", "first", "fresh")}
+    states: Any = {name: shared(name) for name in ("opening", "first", "early", "fresh")}
     return replace(first.moved_to(batches), between=between, **states)
 
 

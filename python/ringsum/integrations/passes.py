@@ -51,6 +51,8 @@ class Passes:
         self.unit = unit if self.is_indexed else 1
         self._is_resumed = False
         self._told = 0
+        self.early: State = {}
+        """As a `Mark`'s."""
 
     def tell_epoch(self, epoch: int) -> None:
         """For a sampler or stream that the framework does not tell, unless the script does.
@@ -112,6 +114,7 @@ class Pass:
         self.is_over = self.differs = self.is_quiet = False
         self.opening: State = {}
         self.first: State = {}
+        self.early: State = {}
         self._digests, self._draws = array("L"), 0
 
     def mark(self, batches: int) -> Mark:
@@ -121,7 +124,7 @@ class Pass:
         )
         is_known = 0 < counted <= len(self._digests)  # Not where rank 0 reads for all.
         digests = [self._digests[0], self._digests[counted - 1]] if is_known else []
-        return Mark(batches, None, opening, first, now, self._draws, digests)
+        return Mark(batches, None, opening, first, now, self._draws, digests, early=self.early)
 
     def draw(self, begin: Callable[[], Iterator[Any]]) -> Iterator[Any]:
         """From a sampler, or else from the loader itself."""
@@ -180,6 +183,7 @@ class Reading:
         self.record, self._has_begun = record, False
         self._ahead: deque[Any] = deque()
         with self._beginning({}):
+            self._follow_an_early_pass()
             self._batches = begin() if record.passes.is_indexed else record.draw(begin)
 
     def __iter__(self) -> "Reading":
@@ -200,6 +204,17 @@ class Reading:
                 self._go_to_the_mark()
         self._fill(most)
         return min(most, len(self._ahead))
+
+    def _follow_an_early_pass(self) -> None:
+        """A StatefulDataLoader begins a pass when it is first asked for its state."""
+        record, loader = self.record, self.record.passes.loader
+        if record.start.early and hasattr(loader, "load_state_dict"):
+            loader.load_state_dict({})
+            record.passes.generators.restore(record.start.early)
+            loader.state_dict()
+            record.early = record.start.early
+        elif getattr(loader, "_initial_iter_for_state_dict", False):
+            record.early = record.passes.early
 
     def _go_to_the_mark(self) -> None:
         record = self.record

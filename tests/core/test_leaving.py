@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from concurrent import futures
 from typing import Any
 
 import numpy as np
@@ -47,6 +48,25 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     job.step(rings)
     job.step(others)
     assert_they_leave(job, others, [leaver])
+
+
+@pytest.mark.parametrize(("go", "away"), [(1, 2), (2, 2), (2, 1)])
+def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(job, go, away):
+    rings = job.found(go + away, min_workers=min(go, away), step_timeout=2)
+    leavers, others = rings[:go], rings[go:]
+    job.step(rings)
+    job.step(leavers)
+    leaving = job.start(lambda: all(job.each(leavers, lambda ring: ring.leave(120))))
+    with pytest.raises(futures.TimeoutError):
+        leaving.result(1)
+
+    def come_back(ring: ringsum.Ring) -> None:
+        while not leaving.done():
+            list(ring.catch_up())
+            ring.allreduce(gradient(SHAPES, ring.next_step))
+
+    job.each(others, come_back)
+    assert leaving.result() and not any(ring.write_offs for ring in rings)
 
 
 def test_a_skipped_worker_leaves_with_its_residual(job: Job) -> None:

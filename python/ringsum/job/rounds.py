@@ -75,8 +75,8 @@ class Rounds:
         self._save_began = time.monotonic()
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
-        self._is_unchecked = False
-        """It was late for the last save, so nobody may have compared its state with that."""
+        self._was_late = self._is_as_saved = False
+        """A late worker's hash goes unheard, so it must itself compare that with the save's."""
         self._ends_for_all = False
         self.is_applying = False
 
@@ -101,7 +101,7 @@ class Rounds:
                 "the job in %s has ended already, at step %d", folder.location, final.step
             )
             folder.load(final, self._machine.state)
-        elif self._is_unchecked and self._last_saved:
+        elif self._was_late and not self._is_as_saved and self._last_saved:
             self._checkpoints.folder.load(self._last_saved, self._machine.state)
         report_finished()
 
@@ -112,7 +112,9 @@ class Rounds:
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
-                    loaders = Loaders(each, self._machine.log.between_records, self._is_signalled)
+                    loaders = Loaders(
+                        each, self._machine.log.between_records, self._requests.is_signalled
+                    )
                     self._loaders[each.name] = stack.enter_context(closing(loaders))
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
@@ -145,9 +147,6 @@ class Rounds:
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
 
-    def _is_signalled(self) -> bool:
-        return self._requests.seconds_since_signal > 0
-
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
         is_of_a_save = isinstance(error, Refused | Unavailable) and self._checkpoints.is_ready
@@ -158,7 +157,8 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
+        awaits = self._course.awaits_log or self._course.awaits_freed
+        return self._checkpoints.holds_training or self._machine.is_done or awaits
 
     @property
     def _purpose(self) -> Purpose:
@@ -176,7 +176,7 @@ class Rounds:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
-            with self._watchdog.working():
+            with self._watchdog.working(), self._machine.state.being_read():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
                 began = time.monotonic()
@@ -189,7 +189,7 @@ class Rounds:
         self._report_log(note)
         note.flags |= self._requests.flags()
         self._requests.add_orders(note)
-        for key in ("failed", "scores") if note.flags & Flag.SIGNALLED else ():
+        for key in ("failed", "scores") if self._requests.is_signalled() else ():
             note.details.pop(key, None)  # The signal may have killed a process that was reading.
         finished = note.finished
         if self._replica:
@@ -197,7 +197,7 @@ class Rounds:
         self._note = self._format.write(note, self._checkpoints.note())
         if may_carry:
             exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working():
+            with self._watchdog.working(), self._machine.state.being_read():
                 self._machine.work_ahead(self._loaders)
         elif note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)
@@ -223,7 +223,7 @@ class Rounds:
         notes = Notes(self._format, outcome.notes)
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
-        self._is_unchecked |= machine.is_done and ring.name not in notes.names
+        self._was_late |= machine.is_done and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         # A pause may have little time, and its checkpoint matters more than the log.
         is_put_off = course.pause_at is None and bool(notes.details("holds save"))
@@ -249,7 +249,7 @@ class Rounds:
         self.is_applying = True
         try:
             if news.started:
-                machine.start(news.started, ring, len(crew))
+                machine.start(news.started, ring)
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -267,7 +267,12 @@ class Rounds:
         course.round += 1
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
+        course.awaits_freed = False
         if self._checkpoints.is_due and not self._ending:
+            before, course.tensors_left = course.tensors_left, machine.state.count_left()
+            if course.tensors_left > before:
+                course.awaits_freed = True
+                return
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)
             self._save_began = time.monotonic()
@@ -313,6 +318,8 @@ class Rounds:
 
     def _follow_saves(self, news: News) -> None:
         course = self._course
+        if news.is_ours is not None:
+            self._is_as_saved = news.is_ours
         if saved := news.confirmed:
             self._last_saved = saved
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)

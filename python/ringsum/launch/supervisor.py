@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import resource
+import select
 import selectors
 import shutil
 import signal
@@ -16,8 +17,9 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from queue import Empty, SimpleQueue
 from typing import IO
+
+import psutil
 
 from ringsum.core.errors import Error
 from ringsum.core.reporting import JOINED
@@ -30,7 +32,7 @@ _GRACE_SECONDS = 3.0
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LOOK_EVERY_SECONDS = 0.02
-_LONGEST_LINE_BYTES = 1 << 20
+_LONGEST_LINE_BYTES = _LARGEST_PIPE_BYTES = 1 << 20
 
 
 class Child:
@@ -46,6 +48,7 @@ class Child:
         """The kernel kills the group when this descriptor closes, even if the janitor is dead."""
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
+        self.outlets: list[int] = []
         self._reports = reports
         self._is_stopping = False
 
@@ -57,6 +60,7 @@ class Child:
     def ask_to_stop(self) -> None:
         """Sends SIGTERM. From now on the run lasts as long as any of its processes."""
         self._is_stopping = True
+        self.keep_outputs_open()
         members = {*self._members()}
         savers = {pid for pid in members if _handles(pid, signal.SIGTERM)}.union(self._joined())
         # As `tee`, which must outlive a script that prints while it saves. It ends with its input.
@@ -66,18 +70,44 @@ class Child:
         else:
             self.signal(signal.SIGTERM)
 
-    def warn(self, number: int) -> None:
-        """Goes to those that have joined the job, or before then to all, if they handle it."""
-        _send(number, [pid for pid in self._joined() or self._members() if _handles(pid, number)])
+    def keep_outputs_open(self) -> None:
+        """A signal may kill whatever reads the script's output, and `print` would fail its save.
+
+        Nothing is read here, since that would take lines from a reader that lives on.
+        """
+        for output in (Path(f"/proc/{pid}/fd/{at}") for pid in self._joined() for at in (1, 2)):
+            with suppress(OSError):
+                if output.is_fifo():
+                    self.outlets.append(outlet := os.open(output, os.O_RDONLY | os.O_NONBLOCK))
+                    fcntl.fcntl(outlet, fcntl.F_SETPIPE_SZ, _LARGEST_PIPE_BYTES)
+
+    def warn(self, number: int) -> bool:
+        _send(number, handlers := self.handlers_of(number))
+        return bool(handlers)
+
+    def handlers_of(self, number: int) -> list[int]:
+        """Among those that have joined the job, or before then among all."""
+        return [pid for pid in self._joined() or self._members() if _handles(pid, number)]
 
     def watch_a_survivor(self) -> int | None:
         """Once the command has ended: a descriptor for the end of a process that prolongs it."""
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
         is_killed = end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL)
-        for pid in self._members() if self._is_stopping else [] if is_killed else self._joined():
+        scripts = [] if is_killed else self._joined()
+        if self._is_stopping:
+            self._kill_orphaned_loaders()
+        for pid in scripts + self._members() if self._is_stopping else scripts:
             if _is_alive(pid):
                 return _watch(pid)
         return None
+
+    def _kill_orphaned_loaders(self) -> None:
+        """They keep their script's pipes open, for whose closing its other children may wait."""
+        names = self._names()
+        for pid in (pid for pid, name in names.items() if name == _LOADER):
+            with suppress(psutil.Error):
+                if (loader := psutil.Process(pid)).ppid() not in names:
+                    loader.kill()
 
     def _joined(self) -> list[int]:
         folder = self._reports / f"{JOINED}{self.popen.pid}"
@@ -169,7 +199,7 @@ class Supervisor:
     def __init__(self) -> None:
         self.directory, self._claim = scratch.create()
         """Private scratch space, removed at the end."""
-        self._exits: SimpleQueue[Child] = SimpleQueue()
+        self._exits = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         if signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN:
             # Inherited from a job runner. The kernel would reap every child, and all would read 0.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -220,8 +250,11 @@ class Supervisor:
         return child
 
     def wait_for_an_exit(self, timeout: float) -> None:
-        with suppress(Empty):
-            self._exits.get(timeout=timeout)
+        """A `SimpleQueue` would wait for ever, if a signal's handler returned after the timeout."""
+        (waiting := select.poll()).register(self._exits, select.POLLIN)
+        waiting.poll(1000 * timeout)
+        with suppress(BlockingIOError):
+            os.eventfd_read(self._exits)
 
     def close(self) -> None:
         """Asks every child to end, kills those that don't, and removes the directory."""
@@ -238,6 +271,7 @@ class Supervisor:
         self._thread.join()
         self._selector.close()
         os.close(self._closing)
+        os.close(self._exits)
         self._janitor.communicate()
         shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
         self._claim.close()
@@ -267,13 +301,14 @@ class Supervisor:
             return
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
-        os.close(child.lifeline)
+        for descriptor in (child.lifeline, *child.outlets):
+            os.close(descriptor)
         self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)
         child.popen.wait()
         child.ended.set()
-        self._exits.put(child)
+        os.eventfd_write(self._exits, 1)
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin

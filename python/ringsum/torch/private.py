@@ -70,6 +70,20 @@ def call_at_end(callback: Callable[[], None]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(at_end)
 
 
+def before_saving_to(hook: Callable[[str], None]) -> Callable[[], None]:
+    """Until what it returns is called, `torch.save` tells of each path before it truncates that."""
+    writer: Any = torch.serialization._open_zipfile_writer_file
+    usual, hooks = writer.__init__, [hook]
+
+    def begin(self: object, name: str) -> None:
+        for each in hooks:
+            each(name)
+        usual(self, name)
+
+    writer.__init__ = begin
+    return hooks.clear
+
+
 def set_gradients(
     parameters: Iterable[Tensor],
     gradients: Mapping[Tensor, Tensor],
@@ -184,6 +198,20 @@ def is_plain(tensor: Tensor) -> bool:
     """Whether its values are simply its bytes."""
     is_dense = type(tensor.data) is Tensor and tensor.layout == torch.strided
     return is_dense and not (tensor.is_quantized or tensor.is_meta)
+
+
+def as_quantized(integers: Tensor, scales: Any, zeros: Any, axis: int | None = None) -> Tensor:
+    if axis is None:
+        return torch._make_per_tensor_quantized_tensor(integers, scales, zeros)
+    zeros = torch.tensor(zeros, device=integers.device)
+    dtype = torch.float32 if zeros.is_floating_point() else torch.float64
+    scales = torch.tensor(scales, dtype=dtype, device=integers.device)
+    return torch._make_per_channel_quantized_tensor(integers, scales, zeros, axis)
+
+
+def loader_of(layer: torch.nn.Module) -> Any:
+    """The method by which a layer takes its own part of a `state_dict`."""
+    return layer._load_from_state_dict
 
 
 class Intercepting(TorchDispatchMode):

@@ -251,8 +251,8 @@ class Place:
         """The next epoch begins as any other. Lightning would skip its hooks, or end it at once."""
         loop, epochs = self._loop, self._loop.epoch_progress
         loop.epoch_loop.reset()
-        for counts in epochs.current, epochs.total:
-            counts.ready = counts.started = counts.completed = counts.processed
+        for each in epochs.current, epochs.total:
+            each.ready = each.started = each.completed = each.processed
         for each in loop, loop.epoch_loop, loop.epoch_loop.val_loop:
             each._restarting = False
             getattr(each, "on_iteration_done", lambda: None)()

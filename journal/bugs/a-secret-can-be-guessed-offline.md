@@ -13,6 +13,6 @@ A worker with a wrong secret still sees a foreign key, and gets the same error a
 
 Stretching was the other way. It only slows the guesses, and it changes every key: a worker of 0.2.0 would be refused for its secret and not for its release, and what that release left in etcd would keep a job from its name.
 
-**Cost.** One more key pair for each secret. The wire is unchanged.
+**Cost.** One more key pair for each listener. The wire is unchanged.
 
 **Test.** `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`.

@@ -55,6 +55,8 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     secret: Secret,
+    /// Its key is shown to strangers. Ours would let them test guesses at the secret offline.
+    decoy: Secret,
     capacity: usize,
     tasks: JoinSet<Option<Stream>>,
     handshakes: HashMap<Id, Handshake>,
@@ -98,6 +100,7 @@ impl Listener {
             address: socket.local_addr().map_err(failed)?,
             socket,
             secret: secret.clone(),
+            decoy: Secret::new(None),
             capacity: (descriptors / 4).clamp(1, MOST_HANDSHAKES) as usize,
             tasks: JoinSet::new(),
             handshakes: HashMap::new(),
@@ -138,8 +141,12 @@ impl Listener {
 
     fn start(&mut self, socket: TcpStream) {
         let has_ticket = Arc::new(AtomicBool::new(false));
-        let handshake =
-            handshake(socket, self.secret.clone(), self.spent.clone(), has_ticket.clone());
+        let handshake = handshake(
+            socket,
+            [self.secret.clone(), self.decoy.clone()],
+            self.spent.clone(),
+            has_ticket.clone(),
+        );
         let task =
             self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok() });
         self.handshakes.insert(task.id(), Handshake { task, started: Instant::now(), has_ticket });
@@ -180,7 +187,7 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 async fn handshake(
     socket: TcpStream,
-    secret: Secret,
+    [secret, decoy]: [Secret; 2],
     spent: Arc<Mutex<SpentTickets>>,
     has_ticket: Arc<AtomicBool>,
 ) -> io::Result<Stream> {
@@ -192,7 +199,7 @@ async fn handshake(
             has_ticket.store(is_fresh, Ordering::Relaxed);
             &secret.0.server
         }
-        None => &secret.0.server_for_strangers,
+        None => &decoy.0.server,
     };
     // Records that came with the hello, as a replay's do, would otherwise wait for the next read.
     let mut buffered = Ok(());

@@ -32,8 +32,6 @@ pub(crate) struct Keys {
     naming: hmac::Key,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    /// Its key is random. Ours would let any caller test guesses at the secret offline.
-    pub server_for_strangers: Arc<ServerConfig>,
 }
 
 impl Secret {
@@ -56,14 +54,12 @@ impl Secret {
     fn derived(secret: &str, len: usize) -> Self {
         let key = |purpose| hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, purpose));
         let (client, server) = tls::configs(&derive(secret, "key pair"));
-        let (_, server_for_strangers) = tls::configs(&derive(&random_text(), "key pair"));
         Self(Arc::new(Keys {
             len,
             signing: key("signing"),
             naming: key("server name"),
             client: Arc::new(client),
             server: Arc::new(server),
-            server_for_strangers: Arc::new(server_for_strangers),
         }))
     }
 

@@ -1,4 +1,6 @@
-# Accepted items did not start the epoch again
+# Accepted items do not start the epoch again
+
+**Open.**
 
 **Found by.** A model that tried resumes as an operator would.
 
@@ -6,8 +8,6 @@
 
 **Cause.** Only a change to the folder's record started the epoch again.
 
-**Fix.** So does a sample that differs, under `RINGSUM_ACCEPT=data.sample`. A script's own `accept=` says that its items keep changing, and does not.
+**Tried.** Starting it again for a sample that differs, under `RINGSUM_ACCEPT=data.sample`. A trial left that variable set, for items that differ in each launch. Each resume then repeated batches, so it was undone.
 
-**Cost.** If items differ in each launch and that variable stays set, each resume starts the epoch again, with a warning. Such a script needs `accept=`.
-
-**Test.** `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change`.
+**Test.** One case is expected to fail, of `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change`.

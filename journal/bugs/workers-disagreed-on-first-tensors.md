@@ -8,8 +8,8 @@
 
 **Fix.** One that has left never counts again. A worker that replays looks in every round, as the rest do.
 
-**Still open**, by reading: in a second `Job`, an object that keeps assigning the constant with which it began. A restart begins with a copy of that, and differs.
+**Still open**: in a second `Job`, an object that keeps assigning the constant with which it began. A restart begins with a copy of that, and differs.
 
 **Cost.** One `state_dict()` of such an object in each replayed round.
 
-**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `Window`.
+**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `Window`. `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` is expected to fail.

@@ -44,9 +44,11 @@ def test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them()
         assert loaders.get(FIRST).batch() < 0
 
 
-@pytest.mark.parametrize("handler", ["the job's", "its own"])
+@pytest.mark.parametrize("handler", ["the job's", "its own", "its own, of USR1"])
 @pytest.mark.parametrize("kind", ["batches", "stream"])
 def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, handler):
+    sent = signal.SIGUSR1 if "USR1" in handler else signal.SIGTERM
+
     class Decoding(Script):
         epochs = 1
 
@@ -54,14 +56,14 @@ def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, h
             return torch.nn.Linear(8, 4)
 
         def data(self):
-            if handler == "its own":
-                signal.signal(signal.SIGTERM, lambda *_: self.job.request("pause"))
+            if handler != "the job's":
+                signal.signal(sent, lambda *_: self.job.request("pause"))
             if kind == "batches":
                 return Batches(range(20), 1, lambda some: self.decode(*some), version=1)
             return Stream([0], lambda _: map(self.decode, range(20)), key=lambda batch: batch[0])
 
         def decode(self, number):
-            fault = "kill $PPID $$;" if self.job.step > 2 and self.once("signal") else ""
+            fault = f"kill -{sent:d} $PPID $$;" if self.job.step > 2 and self.once("signal") else ""
             command = f"echo {2 * number}; {fault} echo {2 * number + 1}"
             lines = subprocess.run(command, shell=True, capture_output=True).stdout.split()
             return torch.tensor([*map(int, lines)])

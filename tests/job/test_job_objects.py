@@ -6,6 +6,8 @@ import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
 from open_bugs import is_open
+from ringsum.job.checks import Checks
+from ringsum.job.modes import Modes
 from ringsum.job.state import State
 from torch import nn
 
@@ -312,3 +314,24 @@ def test_an_object_whose_state_has_the_models_parameters_keeps_the_very_same():
 
     copy(state(nn.Linear(2, 2), Shared()), state(model := nn.Linear(2, 2), part := Shared()))
     assert part.one is model.weight and part.other is model.bias
+
+
+def test_a_conjugate_view_compares_as_the_copy_that_a_load_gives():
+    def digests(tensor):
+        return Checks({"part": {"wave": tensor}}, Modes({})).before_work(
+            0, [], b"", is_thorough=False
+        )
+
+    view = torch.tensor([1 + 2j]).conj()
+    assert digests(view) == digests(view.resolve_conj())
+
+
+@is_open("workers-disagreed-on-first-tensors")
+def test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again():
+    survivor, restart = Staged(), Staged()
+    restart.one = restart.other = restart.one.clone()  # As an earlier job's checkpoint left it.
+    theirs, ours = state_with(survivor), state_with(restart)
+    copy(theirs, ours)
+    for each in survivor, restart:
+        each.step(0)
+    assert ours.tensors()[0] == theirs.tensors()[0]

@@ -157,7 +157,13 @@ def test_an_accepted_size_of_batch_hides_no_other_items():
         Sample(Batches(Items(lambda index: index + 1), 8), ["data.order"]).load_state_dict(saved)
 
 
-@pytest.mark.parametrize("who", ["the launch", "the script"])
+@pytest.mark.parametrize(
+    "who",
+    [
+        pytest.param("the launch", marks=is_open("accepted-items-kept-the-epochs-place")),
+        "the script",
+    ],
+)
 def test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change(launch, who):
     script = variant(Script, data=lambda _: Batches(Items(), 5), epochs=1, micro_batches=1)
     launch(variant(script, steps=3), 2).ends()

@@ -212,7 +212,12 @@ def _read(spans: list[_Span]) -> Iterator[Any]:
     for tensor, start, stop in spans:
         if not tensor.is_cpu:
             on_device.append(bytes_of(tensor)[start:stop])
-        elif type(tensor) in _PLAIN and tensor.is_contiguous() and (address := tensor.data_ptr()):
+        elif (
+            type(tensor) in _PLAIN
+            and tensor.is_contiguous()
+            and not tensor.is_conj()
+            and (address := tensor.data_ptr())
+        ):
             yield ctypes.string_at(address + start, stop - start)
         else:
             yield as_resizable_array(bytes_of(tensor)[start:stop])

@@ -286,9 +286,8 @@ class Machine:
                 partial(start_from.read, self.recipe.start_from)
             )
         self._hyperparameters.put_in_changes(is_accepted=bool(changed))
-        if has_new_data := bool(changed & {"data", "seed"}) or self._sample.is_new():
+        if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
-            logger.warning("the data is new and accepted, so the epoch starts again")
         self._sample.resume(has_new_data=has_new_data)
         self._scored_samples.resume()
         if self.ledger.has_other_turns:

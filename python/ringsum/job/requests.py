@@ -19,6 +19,7 @@ from ringsum.job.errors import JobError
 from ringsum.job.notes import Flag, Note, Notes
 
 _FLAGS = {"save": Flag.SAVE, "pause": Flag.PAUSE, "stop": Flag.STOP}
+_OTHER_SIGNALS = [signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2]
 _SECONDS_FOR_A_SIGNAL_TO_SPREAD = 3.0
 
 
@@ -110,7 +111,10 @@ class Requests:
     def hearing_signals(self, is_pausing: Callable[[], bool]) -> Iterator[None]:
         """A script that has a handler of its own keeps it, and may call `job.request` there."""
         is_ours = sigterm.catch(self._on_signal, replaces_ours=True)
-        self._has_own_handler = not is_ours and callable(signal.getsignal(signal.SIGTERM))
+        handlers = map(signal.getsignal, _OTHER_SIGNALS + [signal.SIGTERM] * (not is_ours))
+        self._has_own_handler = any(
+            callable(h) and h is not signal.default_int_handler for h in handlers
+        )
         if Flag.SIGNALLED in self._left_over:
             self._on_signal()
         self._asked += self._left_over & {Flag.PAUSE}

@@ -18,7 +18,6 @@ from typing import Any
 import numpy as np
 import torch
 
-from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.launchers import is_restart
 from ringsum.job.contents import differ_by_rounding
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
@@ -76,8 +75,6 @@ class Sample:
         # Another size of batch leaves a dataset's items where they were.
         names = [name for name in accept if name != "data.order" or not data.is_indexed]
         self._data, self._is_accepted = data, _is_accepted(names)
-        self._expects_new_items = 0 < accepted_names(()).count(_NAME) == names.count(_NAME)
-        """This launch accepts them. A script that does so says that they keep changing."""
         self._ours = _read(data)
         if (contents := data.sources[0].contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
@@ -108,11 +105,6 @@ class Sample:
         if "readable" in self._jobs and not has_new_data:
             kept["readable"] = [*map(max, self._jobs["readable"], self._launch["readable"])]
         self._jobs = self._launch | kept
-
-    def is_new(self) -> bool:
-        """Before `resume`: this launch has other items than its checkpoint, and accepts that."""
-        pair = self._launch, self._jobs
-        return self._expects_new_items and (_differ(*pair) or _has_other_floats(*pair))
 
 
 class ScoredSamples:

@@ -8,7 +8,7 @@
 
 **Fix.** Tensors are found by pickle's own protocol, and the pickler refuses any shard that it still meets. A function's pickles and `torch.save` files are read, also through gzip, bzip2, xz, zip and tar. They must hold each process's shards equally often, but for those in an optimizer object or beside a distributed checkpoint. Counting those refused a complete save.
 
-**Cost.** Those files are read once more, and a compressed one is held in memory meanwhile.
+**Cost.** Those files are read once more, and under `fully_shard` a compressed one takes twice its plain size in memory.
 
 **Still open.** Plain tensors from `to_local()`, and formats that Python's own library cannot read.
 

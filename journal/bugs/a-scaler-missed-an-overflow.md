@@ -10,4 +10,6 @@
 
 **Cost.** The second script now raises `BadInput`, as under the wrapper.
 
+**Still open.** If one optimizer steps after each pass and overflows, another that accumulates is applied without the passes up to that one. No fix was tried. `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` is expected to fail.
+
 **Test.** `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step` and `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow`.

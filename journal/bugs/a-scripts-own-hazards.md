@@ -6,7 +6,7 @@ That DDP does the same excuses only what is wholly the script's doing: ringsum i
 
 | hazard | verdict |
 |---|---|
-| A restart that does not resume overwrites its `torch.save`. | [Partly fixed](a-restarts-own-torch-save.md). |
+| A restart that does not resume overwrites its `torch.save`. | [Open](a-restarts-own-torch-save.md), after a fix that was undone. |
 | A restart's set-up deletes or overwrites saves. | The script's. It runs before ringsum is called, and a script may mean to clear its folder. |
 | A frozen rank 0's own write replaces a later launch's. | The script's. It can be frozen between any check and its `open`. `model.save` renames out of a folder that the later run takes away. |
 | A restart cannot load a torn `torch.save`. | The script's. Nothing had confirmed that file, and the load raises. `model.save` leaves the old or the new. |

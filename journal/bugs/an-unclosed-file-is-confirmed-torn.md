@@ -15,6 +15,6 @@ Two more were weighed and not built. A thread that samples the free space would 
 
 **Cost.** `builtins.open` and `io.open` are replaced during the function. A warning filter for drafts and a `sys.unraisablehook` stay.
 
-**Still open.** A program or native library whose error the function ignores, in a format with no length. Such a file has the same bytes as a whole, shorter one.
+**Still open.** A program or native library whose error the function ignores, in a format with no length. Such a file has the same bytes as a whole, shorter one. An unclosed file is also missed in a forked child, or if it comes from an early `from io import open` and warnings are silenced.
 
 **Test.** `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, whose case of `os.system` is expected to fail, and `test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end`.

@@ -6,7 +6,7 @@
 
 **Cause.** ringsum does not see which file a script loads, so it kept them all.
 
-**Fix.** Each saved file gets the digest of the model's weights in an extended attribute, with its own size and time. A run that began with those weights has gone on from that save, and of such saves the last three are kept, as in 0.2.0. All others stay.
+**Fix.** Each saved file gets the digest of the model's weights in an extended attribute, with its own size and time. A run that began with those weights has gone on from that save, and of such saves the last three are kept, as in 0.2.0. All others stay. A save that follows a load of other weights gets no label, since it may hold later ones.
 A file beside each save would work on any file system, but would litter folders, and be parted from its save by a rename.
 
 **Cost.** One digest of 64 values a tensor at a run's first pass, and one at each save.

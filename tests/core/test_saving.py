@@ -247,6 +247,7 @@ except SaveFailed as error:
         ("pickle.dump(data, gzip.open(to, 'wb'))", errno.ENOSPC),
         ("pickle.dump(data, lzma.open(to, 'wb'))", errno.ENOSPC),
         ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", errno.ENOSPC),
+        ("os.fdopen(os.open(to, os.O_CREAT | os.O_WRONLY), 'wb', 8192).write(data)", errno.ENOSPC),
         ("again(to, data)", 5000),
     ],
 )

@@ -5,7 +5,6 @@ import sys
 
 import pytest
 import torch
-from open_bugs import is_open
 
 SCRIPT = """
 import os, sys, torch, ringsum.torch
@@ -15,19 +14,10 @@ is_first = not os.path.exists("last.pt")
 eval(sys.argv[1])(40 if is_first else 10, "last.pt")
 assert not is_first
 """
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ringsum is not told of it")
 
 
-@pytest.mark.parametrize(
-    "save",
-    [
-        "model.save",
-        "torch.save",
-        pytest.param(
-            "lambda step, name: torch.save(step, open(name, 'wb'))",
-            marks=is_open("a-restarts-own-torch-save"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("save", ["model.save", pytest.param("torch.save", marks=UNSEEN)])
 def test_a_restart_that_does_not_resume_keeps_the_later_save(tmp_path, save):
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", "1", "--restarts", "1", "--"]
     subprocess.run([*launcher, sys.executable, "-c", SCRIPT, save], cwd=tmp_path, check=True)

@@ -15,7 +15,7 @@ def kept(folder):
 
 @pytest.fixture
 def launch(wrap, tmp_path):
-    def launch(steps, *, resumes=True, save=None):
+    def launch(steps, *, resumes=True):
         model, path = wrap(nn.Linear(4, 1)), tmp_path / "last.pt"
         if resumes:
             model.load_state_dict((saved := torch.load(path))["model"])
@@ -23,7 +23,7 @@ def launch(wrap, tmp_path):
         for _ in range(steps):
             model(torch.ones(4)).backward()
             model.optimizer.step()
-            (save or model.save)({"model": model.state_dict(), "step": model.step}, path)
+            model.save({"model": model.state_dict(), "step": model.step}, path)
         model.close()
 
     return launch
@@ -36,19 +36,6 @@ def test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out
     assert kept(tmp_path) == [5, 7, 9, 20]
 
 
-def test_a_scripts_own_save_is_kept_only_by_a_restart_that_has_not_resumed(
-    launch, tmp_path, monkeypatch
-):
-    (working := tmp_path / "working").mkdir()
-    monkeypatch.chdir(working)
-    launch(2, resumes=False, save=torch.save)
-    monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
-    launch(2, save=torch.save)
-    launch(3, resumes=False, save=torch.save)
-    assert kept(working) == [4] and not kept(tmp_path)
-    assert torch.load(tmp_path / "last.pt")["step"] == 3
-
-
 @is_open("each-restart-keeps-one-more-save")
 def test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes(launch, tmp_path, monkeypatch):
     def refuse(*_, **__):
@@ -58,3 +45,15 @@ def test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes(launch, tmp
     for number in range(5):
         launch(1, resumes=number > 0)
     assert len(kept(tmp_path)) == 3
+
+
+def test_a_save_after_a_load_of_other_weights_is_not_outgrown(wrap, launch, tmp_path):
+    model = wrap(nn.Linear(4, 1))
+    model(torch.ones(4)).backward()
+    model.optimizer.step()
+    model.module.load_state_dict(nn.Linear(4, 1).state_dict())
+    model.save({"model": model.state_dict(), "step": 200}, tmp_path / "last.pt")
+    model.close()
+    for _ in range(5):
+        launch(1)
+    assert 200 in kept(tmp_path)

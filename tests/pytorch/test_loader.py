@@ -574,3 +574,13 @@ def test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead(wrap):
         ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
         sum(model(batch).sum() for batch, _ in ahead).backward()
     assert model.module.num_batches_tracked == 4
+
+
+def test_a_script_that_reads_one_batch_ahead_can_resume_at_a_short_step(wrap):
+    model, inner = counting(wrap), DataLoader(range(24), 4, drop_last=True)
+    (loader := Loader(model, inner, accumulation=4, spare_batches=True)).resume_at(1)
+    ahead = itertools.pairwise(
+        itertools.chain(itertools.islice(batches := iter(loader), 4), [None])
+    )
+    (step,) = steps_of(model, (batch for batch, _ in ahead), 4)
+    assert step == pytest.approx(dict.fromkeys(range(16, 24), 1 / 16)) and not [*batches]

@@ -101,8 +101,9 @@ class _Hook:
 def _watch(file: object) -> bool:
     """Returns whether it is a file of some draft."""
     if isinstance(file, io.FileIO):
+        real = os.path.realpath(f"/proc/self/fd/{file.fileno()}")
         for folder, failures in [*_failures.items()]:
-            if folder.name in str(file.name):
+            if folder.name in real:
                 if file.writable():
                     _note_failures(file, folder, failures)
                 return True

@@ -17,7 +17,7 @@ from ringsum.core.step import Array
 from ringsum.replicas import fsdp, layout
 from ringsum.replicas.exchange import ReplicaExchange
 from ringsum.replicas.place import Place, group_of
-from ringsum.replicas.writing import whole
+from ringsum.replicas.writing import ReplicaWriter, whole
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange
@@ -69,6 +69,7 @@ class DataParallel(parallel.DataParallel):
         if self._layout.sharded:
             self._accumulation.in_any_shard = self._in_any_shard
             self.ringsum_state.is_sharded = True
+            cast(ReplicaWriter, self.collectives.writer).reads_archives = True
         for each in self._layout.sharded:
             self._hooks.append(each.register_forward_hook(WeakHook(self._after_forward)))
 
@@ -96,10 +97,8 @@ class DataParallel(parallel.DataParallel):
         """Every process of every replica calls it. The first replica writes its first process's
         `state`, with sharded tensors made whole. A function is called on all of that replica's
         processes, with a folder for them to fill."""
-        lineage, digest = (
-            self.collectives.writer.lineage,
-            self.digest() if self._layout.sharded else None,
-        )
+        digest = self.ringsum_state.trained_weights() if self._layout.sharded else None
+        lineage = self.collectives.writer.lineage
         usual = lineage.weights
         try:
             lineage.weights = usual if digest is None else lambda: digest

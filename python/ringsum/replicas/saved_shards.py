@@ -21,13 +21,13 @@ _HEADER_BYTES, _MOST_LAYERS = 512, 4
 _SHARD, _ZIP, _PICKLE = b"_local_tensor", b"PK\x03\x04", pickle.PROTO
 
 
-def check_no_shard_is_missing(folder: Path) -> None:
+def check_no_shard_is_missing(folder: Path, reads_archives: bool) -> None:
     if any(folder.rglob(".metadata")):  # `torch.distributed.checkpoint` has saved every shard.
         return
     counts: defaultdict[tuple[Any, int], Counter[Any]] = defaultdict(Counter)
     for path in filter(Path.is_file, walk(folder)):
         with path.open("rb") as file:
-            for each in _shards_in(file, path):
+            for each in _shards_in(file, _MOST_LAYERS if reads_archives else 1, path):
                 mesh = each.device_mesh
                 counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1
     for (shape, processes), shards in counts.items():
@@ -38,8 +38,8 @@ def check_no_shard_is_missing(folder: Path) -> None:
             )
 
 
-def _shards_in(file: IO[bytes], path: Path) -> Iterator[Any]:
-    for state in _states_in(file, _MOST_LAYERS, path):
+def _shards_in(file: IO[bytes], layers: int, path: Path) -> Iterator[Any]:
+    for state in _states_in(file, layers, path):
         # A scheduler's state may drag the whole optimizer along, which nobody reads from there.
         for each in sharded_tensors(state, not_in=(torch.optim.Optimizer,)):
             if not all(placement.is_replicate() for placement in each.placements):

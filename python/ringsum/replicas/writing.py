@@ -61,6 +61,8 @@ class ReplicaWriter(Writer):
     ) -> None:
         super().__init__(processes.name, is_replaced)
         self._processes, self._failure_timeout = processes, failure_timeout
+        self.reads_archives = False
+        """To count their shards. One that is compressed must fit in memory twice."""
 
     def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
         def begin(_: object) -> str:
@@ -76,7 +78,7 @@ class ReplicaWriter(Writer):
                 if failures := [failure for _, failure in outcomes if failure]:
                     raise Error(failures[0])
                 if not isinstance(write, WholeState):
-                    check_no_shard_is_missing(Path(draft))
+                    check_no_shard_is_missing(Path(draft), self.reads_archives)
             return outcomes[0][0]
 
         why = "its save has failed, and the other processes have not finished theirs"

@@ -159,16 +159,19 @@ class RingsumState:
             )
         self._owner, self._awaits_weights, self._awaits_state = None, False, False
 
+    def trained_weights(self) -> int | None:
+        """Their digest, unless the script has loaded others, or has freed some for an export."""
+        with suppress(RuntimeError):
+            return None if self._has_other_weights() else self._digest()
+        return None
+
     def _before_loading(self, *_: object) -> None:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
 
     def _digest_if_alone(self) -> int | None:
-        """A script may have moved or freed some weights for an export."""
-        with suppress(RuntimeError):
-            return None if self.is_sharded else self._digest()
-        return None
+        return None if self.is_sharded else self.trained_weights()
 
     def _has_other_weights(self) -> bool:
         return self._owner is not None and self._owner != self._digest()

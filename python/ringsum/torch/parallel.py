@@ -19,7 +19,6 @@ from torch.optim import Optimizer
 from ringsum import _core
 from ringsum.core.collectives import Collectives
 from ringsum.core.errors import BadInput
-from ringsum.core.launchers import is_restart
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Array, Step
 from ringsum.torch import checkpoint, fingerprint, private
@@ -33,7 +32,6 @@ from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.optimizers import as_list, before_any_update, parameters_of, with_inner
-from ringsum.torch.own_saves import OwnSaves
 from ringsum.torch.placing import placed
 from ringsum.torch.progress import Progress
 from ringsum.torch.replica import Replica, Stateful, Tracked
@@ -327,9 +325,6 @@ class DataParallel(nn.Module):
         for optimizer in self._optimizers:
             self._watch(optimizer)
         before_any_update(self._meet)
-        if is_restart():
-            progress = self.progress
-            self._hooks.append(OwnSaves(self.ring.name, lambda: not progress.has_resumed))
 
     def _watch(self, optimizer: Optimizer) -> None:
         self._hooks.append(optimizer.register_step_pre_hook(self._guard.before_update))

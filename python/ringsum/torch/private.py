@@ -70,20 +70,6 @@ def call_at_end(callback: Callable[[], None]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(at_end)
 
 
-def before_saving_to(hook: Callable[[str], None]) -> Callable[[], None]:
-    """Until what it returns is called, `torch.save` tells of each path before it truncates that."""
-    writer: Any = torch.serialization._open_zipfile_writer_file
-    usual, hooks = writer.__init__, [hook]
-
-    def begin(self: object, name: str) -> None:
-        for each in hooks:
-            each(name)
-        usual(self, name)
-
-    writer.__init__ = begin
-    return hooks.clear
-
-
 def set_gradients(
     parameters: Iterable[Tensor],
     gradients: Mapping[Tensor, Tensor],

@@ -36,8 +36,6 @@ class Progress:
         """That of an optimizer's state which has been loaded since the last update."""
         self.has_trained = False
         """An optimizer has applied a step. Until then, backward passes may be dry runs."""
-        self.has_resumed = False
-        """Something has said that there were steps before this run."""
         self.in_loop = False
         """The script is inside `model.steps()`, or a `Loader` has begun."""
         self.passes: int | None = None
@@ -75,7 +73,6 @@ class Progress:
             self._after_saving(optimizer, {"param_groups": optimizer.param_groups})
 
     def tell(self, step: int, source: Source = "script") -> None:
-        self.has_resumed |= not self.has_trained and (step > 0 or source == "nowhere")
         self.step = self._start = step
         self.source, self._inherited = source, step if source == "optimizer" else 0
 

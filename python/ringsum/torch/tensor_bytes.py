@@ -66,7 +66,8 @@ def ordered_checksum(tensor: Tensor) -> Tensor:
     words = bytes_of(tensor).view(torch.int16 if tensor.itemsize == 2 else torch.int32)
     factors = _factors(tensor.device)
     sums = [(piece * factors[: len(piece)]).sum() for piece in words.split(len(factors))]
-    return reduce(lambda total, each: total * factors[0] + each, sums)
+    whole: Tensor = reduce(lambda total, each: total * factors[0] + each, sums)
+    return whole
 
 
 @cache

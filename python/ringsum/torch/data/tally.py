@@ -63,6 +63,8 @@ class Tally(Follower):
         self._is_ahead = self._has_undone_repeats = False
         self._left: dict[Tensor, int] = {}
         """In a short step, the version of each `.grad` after the last pass."""
+        self._lead = 0
+        """How many batches the script had taken before its first pass."""
         self._looked_in: int | None = None
         self._has_begun_again = self._reads_ahead = False
         self._is_behind = False
@@ -115,7 +117,8 @@ class Tally(Follower):
             return 1.0
         if self._given < self._count:
             raise self.out_of_step(f"made a step after {self._given}")
-        if self._repeats and (self._has_a_pass_each or self._has_begun_again):
+        is_leaking = 0 < self._muted < self._repeats and self._passes + 1 == self._count
+        if self._repeats and (self._has_a_pass_each or self._has_begun_again or is_leaking):
             self._check_passes(len(turn.own))
         if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
@@ -212,7 +215,10 @@ class Tally(Follower):
             if self._is_beginning_again():
                 self._passes, self._muted, self._left, self._has_begun_again = 0, 0, {}, True
             self._looked_in = private.running_pass()
-        is_early = self._holds_batches and self._passes < self._repeats
+        if not self._passes:
+            self._lead = self._given
+        keeps_lead = 0 < self._passes <= self._muted and self._given == self._passes + self._lead
+        is_early = (self._holds_batches or keeps_lead) and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
             self._muted = self._passes + 1
             return torch.zeros_like(gradient)

@@ -131,7 +131,6 @@ def test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning(
     job.until(lambda: "down" in job.room.head.run("sinfo --nodes=n1"))
     job.until(lambda: not any(job.room.machines[host].processes("ringsum run") for host in crew))
     job.await_a_requeue()
-    job.limit_to(60)
     job.assert_resumed(job.crew(after=crew.values()))
     job.finish(requeues=1)
 

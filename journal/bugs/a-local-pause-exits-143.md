@@ -8,7 +8,7 @@
 
 **Cause.** The code came from the signal alone.
 
-**Fix.** It comes from what the workers state: 75 for a pause, and 0 if they ran to their end after the `Job`. A script that states neither still gives 143.
+**Fix.** It is 75 if the workers have stated a pause, and otherwise still 143.
 
 **Cost.** None.
 

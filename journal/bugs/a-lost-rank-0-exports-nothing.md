@@ -1,6 +1,6 @@
 # A lost rank 0 exports nothing, and the job succeeds
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by.** A reading of the rules.
 
@@ -8,8 +8,9 @@
 
 **Cause.** Any worker that a `Job` had lost was excused.
 
-**Fix.** A fleet runs the script again. `run -n` starts rank 0 once more, and if that too fails before the `Job`'s end, it says that the job has succeeded without it.
+**Fix.** Rank 0 is restarted even after the `Job`'s end, and a fleet runs the script again. **It stays open** with `--restarts 0`, and under `run -n` once the restarts are used up: the job succeeds, as `run --help` says, with a line that names what is missing.
+A first fix started rank 0 once more even then. An independent attack lost all checkpoints by that, with a script that clears its folder at its start, so it was undone.
 
-**Cost.** One more start, even with `--restarts 0`.
+**Cost.** What follows a `Job` may run twice.
 
-**Test.** `test_rank_0_exports_though_the_job_has_ended_without_it`.
+**Test.** `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`. `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** Any host that had left was excused.
 
-**Fix.** A worker states that it has closed its ring. If a signal then ends it, the job fails, since such a script may not resume. A script that never closes its ring cannot be told from one that trains.
+**Fix.** A worker states that it has closed its ring. If a signal then ends rank 0, the job fails, since such a script may not resume. A script that never closes its ring cannot be told from one that trains.
 
 **Cost.** None.
 

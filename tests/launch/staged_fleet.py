@@ -132,9 +132,9 @@ class StagedFleet:
         with mock.patch.object(board._core, "Store", lambda *_: Store(self)):
             return board.Board("", "job", "a secret that is long enough")
 
-    def start(self, seated, spares="", per_host=1, **claim):
+    def start(self, seated, spares="", per_host=1, restarts=3):
         """Each letter names a host."""
-        self.terms = Terms(len(seated), len(seated) // 2 + 1, per_host, 3, 60, 15, Claim(**claim))
+        self.terms = Terms(len(seated), len(seated) // 2 + 1, per_host, restarts, 60, 15, Claim())
         for names in seated, spares:
             self.add(names)
             self.wait(30)
@@ -221,6 +221,7 @@ def staged(fleet, monkeypatch, worker=Worker, seed=0):
     monkeypatch.setattr(agent, "MeetingPlace", lambda board: place)
     monkeypatch.setattr(agent, "Process", worker)
     monkeypatch.setattr(agent, "_TICK_SECONDS", 1)
+    monkeypatch.setattr(reporting, "_open_rings", set())
     monkeypatch.setattr(roster, "secrets", names)
     monkeypatch.setattr(delegate, "random", dice)
     monkeypatch.setattr(delegate.Delegate, "_serve", lambda _: None)

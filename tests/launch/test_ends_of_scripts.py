@@ -98,3 +98,37 @@ def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
     monkeypatch.setattr(orders, "find", lambda *_: observer)
     monkeypatch.setattr(orders, "find_board", lambda *_: fleet.board())
     assert fleet.command(orders.pause)[0] == (not has_saved)
+
+
+def test_scripts_that_quit_with_code_0_on_a_signal_after_a_job_are_requeued(fleet):
+    for host in fleet.start("ab"):
+        host.workers[0].report("finished")
+        host.agent.leave(signal.SIGTERM)
+        host.workers[0].exit(0)
+    fleet.wait(60)
+    assert fleet.result() == 75
+
+
+def test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export(fleet):
+    fleet.start("abc", restarts=0)
+    fleet.stepping[0].exit(-signal.SIGKILL)
+    fleet.wait(30)
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert (fleet.result(), fleet.roster.generation) == (0, 0)
+    assert any("rank 0 has missed" in line for line in fleet.listing())
+
+
+@pytest.mark.parametrize(("name", "open_rings"), [("a", [1]), ("c", [])])
+def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, open_rings):
+    fleet.start("abc")
+    (worker,) = fleet.hosts[name].workers
+    for ring in *open_rings, 2:
+        worker.report("open", job="job", ring=ring)
+    worker.report("closed", ring=2)
+    worker.ask_to_stop = lambda: worker.exit(-signal.SIGTERM)
+    fleet.drain(worker.host)
+    for other in fleet.stepping:
+        other.exit(0)
+    fleet.wait(60)
+    assert fleet.result() == 0

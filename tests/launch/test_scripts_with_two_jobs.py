@@ -5,6 +5,7 @@ import signal
 import sys
 
 import pytest
+from open_bugs import is_open
 from test_launcher_endings import launch, wait_for
 
 SCRIPT = """
@@ -52,14 +53,15 @@ train("second", each=die)
         assert launcher.wait() == 70
 
 
-def test_rank_0_exports_though_the_job_has_ended_without_it(tmp_path):
+@is_open("a-lost-rank-0-exports-nothing")
+def test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export(tmp_path):
     lines = """
 train("first", 5, die)
 if os.environ["RANK"] == "0":
     open("model", "w")
 """
     with start(tmp_path, lines, "-n3") as launcher:
-        assert launcher.wait() == 0 and (tmp_path / "model").exists()
+        assert launcher.wait() or (tmp_path / "model").exists()
 
 
 def test_a_pause_on_sigterm_has_a_fleets_exit_code(tmp_path):
@@ -68,3 +70,17 @@ def test_a_pause_on_sigterm_has_a_fleets_exit_code(tmp_path):
         wait_for(tmp_path / "steps", launcher)
         os.kill(launcher.pid, signal.SIGTERM)
         assert launcher.wait() == 75
+
+
+def test_a_script_that_quits_on_a_signal_after_its_first_job_has_not_succeeded(tmp_path):
+    lines = """
+train("first")
+import signal
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+open("between", "w")
+time.sleep(600)
+"""
+    with start(tmp_path, lines, "-n1") as launcher:
+        wait_for(tmp_path / "between", launcher)
+        launcher.terminate()
+        assert launcher.wait() == 128 + signal.SIGTERM

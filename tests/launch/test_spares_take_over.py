@@ -101,3 +101,14 @@ def test_a_spare_that_was_killed_leaves_the_list(fleet):
     assert "  spare  c (silent)" in fleet.listing()
     fleet.wait(20)
     assert fleet.spares == []
+
+
+def test_a_worker_that_has_passed_a_job_twice_gets_no_other_killed(fleet):
+    fleet.start("abc")
+    workers = fleet.stepping
+    for worker in *workers, workers[2]:
+        worker.report("finished")
+        worker.join()
+        fleet.wait(2)
+    fleet.wait(300)
+    assert [worker.starts for worker in workers] == [1, 1, 1]

@@ -2,6 +2,7 @@
 
 import ringsum
 from open_bugs import given
+from ringsum.core import reporting
 from ringsum.launch import scratch
 from ringsum.tools.cli import local_jobs, status
 
@@ -15,3 +16,14 @@ def test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret(tmp
         given(status.find(store.url, "default").secret == secret, "the launcher's name finds it")
         found = status.find(store.url, "tune")
         assert (found.job, found.secret) == ("tune", secret)
+
+
+def test_another_ring_stands_in_for_the_launchers_name_only_if_none_has_that(tmp_path, monkeypatch):
+    monkeypatch.setattr(scratch, "folders", lambda: [tmp_path])
+    monkeypatch.setattr(reporting, "_open_rings", set())
+    monkeypatch.setenv(reporting.REPORTS, str(tmp_path))
+    local_jobs.publish(tmp_path, dict.fromkeys(local_jobs.VARIABLES, "speech"))
+    for ring, found in ("tune", "tune"), ("speech", "speech"), ("scores", "speech"):
+        reporting.report_open(ring)
+        assert local_jobs.find(None, None)["RINGSUM_JOB"] == found
+    assert local_jobs.find(None, "tune")["RINGSUM_JOB"] == "tune"

@@ -16,6 +16,8 @@ LOCKSTEP, PAUSED, HELD, ASKED, JOB = "lockstep", "paused", "held", "asked", "job
 FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
 FAILED, JOINING, CLOSED, PASSED = "failed-", "joining-", "closed-", "passed-"
 
+_open_rings: set[int] = set()
+
 
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
@@ -34,17 +36,19 @@ def report_formed() -> None:
     _report(f"{JOINING}{os.environ.get(WORKER)}", holds=False)
 
 
-def report_name(job: str) -> None:
+def report_open(job: str, ring: int = 0) -> None:
     """Lets the operator's commands find a job that its script has named."""
+    _open_rings.add(ring)
     if folder := os.environ.get(REPORTS):
-        with suppress(OSError):
-            Path(folder, JOB).write_text(job)
+        with suppress(OSError), Path(folder, JOB).open("a") as file:
+            file.write(f"{job}\n")
 
 
-def report_closed() -> None:
-    """Tells `ringsum run` that this worker is out of its ring on purpose."""
+def report_closed(ring: int = 0) -> None:
+    """Tells `ringsum run` once this worker is out of all its rings on purpose."""
+    _open_rings.discard(ring)
     with suppress(OSError):
-        _report(f"{CLOSED}{os.environ.get(WORKER)}")
+        _report(f"{CLOSED}{os.environ.get(WORKER)}", holds=not _open_rings)
 
 
 def report_stuck(*, holds: bool) -> None:

@@ -15,7 +15,7 @@ from ringsum.core.handle import Handle, is_failure
 from ringsum.core.outputs import Outputs
 from ringsum.core.pending import Pending, as_note
 from ringsum.core.record import Scribe
-from ringsum.core.reporting import report_closed, report_failure, report_name
+from ringsum.core.reporting import report_closed, report_failure, report_open
 from ringsum.core.rounds import Rounds
 from ringsum.core.settings import Settings
 from ringsum.core.state import Access
@@ -71,7 +71,7 @@ class Ring:
         self._handle = Handle(core, settings, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
-        report_name(settings.job)
+        report_open(settings.job, id(self))
 
     def allreduce(self, gradients: Mapping[str, Array], *, note: bytes | None = None) -> Step:
         """Sums gradients over all members. Blocks, retries, and never alters its input.
@@ -346,7 +346,7 @@ class Ring:
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():
             self._handle.seat = None
-            report_closed()
+            report_closed(id(self))
             return self._core.leave(timeout)
 
     def close(self) -> None:
@@ -355,7 +355,7 @@ class Ring:
         If the job goes on, it writes the residual off. Any thread may call this, more than once.
         """
         self._handle.close()
-        report_closed()
+        report_closed(id(self))
 
     def __enter__(self) -> "Ring":
         return self
@@ -381,4 +381,4 @@ class Ring:
 
     def _detach(self) -> None:
         self._handle.detach()
-        report_closed()
+        report_closed(id(self))

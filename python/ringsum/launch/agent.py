@@ -154,6 +154,7 @@ class Agent:
         crew.restarts = self._terms.restarts - roster.failures * is_young
         crew.is_told_over = roster.phase != RUNNING
         crew.is_told_paused, crew.is_told_of_a_result = roster.has_paused, roster.has_a_result
+        crew.is_told_of_a_rendezvous = roster.is_at_a_rendezvous
         is_told_to_go = self._leaves in (Cause.ORDER, Cause.SIGNAL) or self._seat.is_relieved
         if roster.phase == FAILING and self._left_at is None:
             crew.abandon()

@@ -56,7 +56,7 @@ class Crew:
         """A run of so many seconds starts its worker's count afresh."""
         self.is_all_of_the_job = True
         self.is_told_whole = self.is_told_over = False
-        self.is_told_paused = self.is_told_of_a_result = False
+        self.is_told_paused = self.is_told_of_a_result = self.is_told_of_a_rendezvous = False
         """What other hosts have found."""
         self.warned_until = -math.inf
         """Until then, a worker that fails is taken to have saved and quit on a warning."""
@@ -77,6 +77,8 @@ class Crew:
         self._warned: dict[Process, bool] = {}
         """Those that have handled a warning, and whether SIGTERM would kill them as they save."""
         self._closed_at_the_signal: set[Process] = set()
+        self._past_at_a_signal: set[Process] = set()
+        """Their own handlers may skip the rest of the script, so code 0 proves nothing."""
         self._paused_at = self._result_at = self._left_behind_at = math.inf
         self._forgiven = dict.fromkeys(workers, 0)
         self._deadline: float | None = None
@@ -105,6 +107,8 @@ class Crew:
             return Fate.WORKING
         if self.failure:
             return Fate.FAILED
+        if self._past_at_a_signal:
+            return Fate.STOPPED
         if finishers := self.progress.finishers:
             needed = [*finishers, *(worker for worker in self.workers if worker.name == _FIRST)]
         elif self.is_stopping or self.is_paused or self.is_lost:
@@ -167,16 +171,6 @@ class Crew:
             self._start(worker)
         self.watch()
 
-    def make_up_for_rank_0(self) -> bool:
-        """Starts it once more if its `Job` has ended without it, since it may have an export."""
-        first = self.workers[0]
-        is_due = self.has_succeeded and first.returncode not in (0, BROKEN)
-        if not is_due or self.is_stopping or self.is_whole:
-            return False
-        self._say(f"the Job has ended without {first.name}, which now runs the script's end")
-        self._start(first)
-        return True
-
     def watch(self) -> None:
         """Takes charge of the workers that have been started, by whomever."""
         self._waiting = [worker for worker in self.workers if worker.starts]
@@ -187,6 +181,7 @@ class Crew:
         """It may have gone to the workers too, so this is for its handler."""
         closed = self.formed - self.progress.in_rings - self._reporting(JOINING, FINISHED)
         self._closed_at_the_signal = {worker for worker in closed if worker.running}
+        self._past_at_a_signal |= {it for it in self._reporting(FINISHED) if it.running}
         for worker in self.workers:
             worker.keep_outputs_open()
 
@@ -200,6 +195,8 @@ class Crew:
         for worker in () if self.is_paused and not self.is_all_of_the_job else self.workers:
             if worker not in self._signalled and not (spares_savers and self._is_saving(worker)):
                 self._signalled.add(worker)
+                if worker.running and self.progress.holds(f"{FINISHED}{worker.name}"):
+                    self._past_at_a_signal.add(worker)
                 worker.ask_to_stop()
 
     def warn(self, number: int) -> None:
@@ -278,7 +275,11 @@ class Crew:
 
     def _kill_those_left_behind(self) -> None:
         now, behind = time.monotonic(), [it for it in self.progress.left_behind if it.running]
-        self._left_behind_at = min(self._left_behind_at, now) if behind else math.inf
+        # A run that repeats a Job counts it twice, so the others must really be waiting.
+        joining = [it for it in self._reporting(JOINING) - self._reporting(FINISHED) if it.running]
+        do_wait = self.is_all_of_the_job and 2 * len(joining) >= len(self.workers)
+        is_due = behind and (do_wait or self.is_told_of_a_rendezvous)
+        self._left_behind_at = min(self._left_behind_at, now) if is_due else math.inf
         if now - self._left_behind_at > _OUTLASTS_A_JOB_SECONDS:
             self._say(f"the script's next job waits for {some_of(it.name for it in behind)}")
             kill_together(behind)

@@ -161,8 +161,12 @@ class Delegate:
 
     def _survey(self, roster: Roster) -> bool:
         reports = self._board.reports(roster)
-        for other, report in reports.items() if self._is_refused_by(roster) else ():
-            if roster.admits(other, report.claim) and report.roll > (self._first_roll or 0):
+        # This host's last agent may be about to be found dead, and then this one is admitted.
+        host, since = host_of(self._agent), self._first_roll or 0
+        twins = [it for it in roster.present if host_of(it) == host and it != self._agent]
+        is_settled = all(it in reports and reports[it].roll > since for it in twins)
+        for other, report in reports.items() if is_settled and self._is_refused_by(roster) else ():
+            if roster.admits(other, report.claim) and report.roll > since:
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
         ages = self._since_roll, self._since_epoch
         sight = rules.Sight(

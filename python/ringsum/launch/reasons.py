@@ -7,6 +7,8 @@ from enum import Enum
 
 from ringsum.core.errors import LOST
 
+LACKS_RANK_0 = "rank 0 has missed the script's end. If it exports there, run the command again"
+
 
 class Fate(str, Enum):
     """What has become of a host's workers. Their crew states it."""

@@ -17,7 +17,7 @@ from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import by_number, some_of
 from ringsum.launch.crew import by_blame
 from ringsum.launch.identity import Claim
-from ringsum.launch.reasons import Cause, Fate, Result, is_past_a_job
+from ringsum.launch.reasons import LACKS_RANK_0, Cause, Fate, Result, is_past_a_job
 from ringsum.launch.roster import (
     CHANGING,
     CLOSING,
@@ -110,6 +110,9 @@ class _Decision:
         if self.sight.since_roll > limit and (silent := self.present - answered):
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
+            others = {*roster.waiting, *roster.draining}
+            lost = [it for it in silent - others if not self.reports.get(it, _UNHEARD).leaves]
+            roster.lost = sorted({*roster.lost, *map(host_of, lost)})
             roster.epoch += roster.phase in (CHANGING, PAUSING)  # The others' answers are old.
         seated = {seat.agent for seat in roster.seats}
         gone = {agent for agent, report in self.reports.items() if report.leaves} - seated
@@ -128,6 +131,7 @@ class _Decision:
                 roster.waiting.append(agent)
             elif roster.phase in (GATHERING, RUNNING):
                 roster.commands[host_of(agent)] = claim.command
+                roster.lost = [host for host in roster.lost if host != host_of(agent)]
 
     def _needs_a_roll_call(self, *, has_changed: bool) -> bool:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""
@@ -219,6 +223,8 @@ class _Decision:
             if roster.has_a_result:  # That script had ended early.
                 roster.has_a_result = False
                 self._enter(RUNNING)
+        joining = sum(report.is_stuck and not report.is_in_a_ring for report in reports)
+        roster.is_at_a_rendezvous = 2 * joining >= len(reports) > 0
         roster.has_paused |= any(report.is_paused for report in reports)
         asked = {report.pause for report in reports}
         if Cause.ORDER in asked:
@@ -369,7 +375,8 @@ class _Decision:
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
             roster.is_signalled |= is_silent
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
-            owed = _FAILED * report.is_cut_short if report.leaves else report.failure or _FAILED
+            has_cut_an_export = report.is_cut_short and at == 0
+            owed = _FAILED * has_cut_an_export if report.leaves else report.failure or _FAILED
             return free._replace(owed=owed)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
@@ -404,6 +411,8 @@ class _Decision:
         if is_past and (failure := _worst(map(self._failure_past_the_job, roster.seats))):
             self._fail(failure, "a worker failed after the last checkpoint")
         elif is_past and self._has_run_to_its_end():
+            if reports[0].fate != Fate.FINISHED:
+                roster.tell(LACKS_RANK_0)
             self._end(Result.SUCCEEDED)
         elif roster.phase == CLOSING and not is_past and (not causes or self._has_enough()):
             codes = {seat: self._final_code(seat) for seat in roster.seats}
@@ -429,10 +438,11 @@ class _Decision:
         return seat.owed if seat.is_unfinished and not seat.agent else 0
 
     def _has_run_to_its_end(self) -> bool:
-        """Scripts leave their export to rank 0, so that one is never excused."""
-        first, *rest = self.roster.seats
-        needed = [first, *filter(self._has_begun_the_end, rest)]
-        return all(self._report(seat).fate == Fate.FINISHED for seat in needed)
+        """Scripts leave their export to rank 0, so that one is excused only if none may restart."""
+        seats = self.roster.seats
+        needed = [*seats[: bool(self.terms.restarts)], *filter(self._has_begun_the_end, seats)]
+        finished = [seat for seat in seats if self._report(seat).fate == Fate.FINISHED]
+        return bool(finished) and {*needed} <= {*finished}
 
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)
@@ -462,7 +472,7 @@ class _Decision:
             if not (is_signalled or has_lost_a_host):
                 roster.reruns += 1
                 roster.benched = [*roster.benched, roster.seats[0].agent]
-            if roster.reruns > terms.restarts + 1:
+            if roster.reruns > terms.restarts:
                 self._fail(code, "its Job has ended, but rank 0 never came to the script's end")
         elif has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]

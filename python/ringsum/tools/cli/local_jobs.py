@@ -30,7 +30,7 @@ def running() -> list[dict[str, str]]:
         with suppress(OSError):
             if text := (folder / _FILE).read_text():
                 env = found.setdefault(text, json.loads(text))
-                env[JOB] = (folder / JOB).read_text()
+                env[JOB] = env.get(JOB, "") + (folder / JOB).read_text()
     return [*found.values()]
 
 
@@ -42,9 +42,9 @@ def find(
     A script may name its ring otherwise than its launcher has, and `of_workers` asks for that name.
     """
     here = [env for env in running() if coordinator in (None, env["RINGSUM_COORDINATOR"])]
-    local = [env for env in here if job in (None, env["RINGSUM_JOB"], env.get(JOB))]
+    local = [env for env in here if job in (None, env["RINGSUM_JOB"], *_rings(env))]
     if of_workers:
-        local = [env | {"RINGSUM_JOB": env.get(JOB) or env["RINGSUM_JOB"]} for env in local]
+        local = [env | {"RINGSUM_JOB": _ring_meant(env, job)} for env in local]
     if coordinator and job and not (local or os.environ.get("RINGSUM_SECRET")):
         local = [env | {"RINGSUM_JOB": job} for env in here]
     if len(local) != 1 and coordinator is None:
@@ -55,3 +55,13 @@ def find(
             param_hint="--coordinator",
         )
     return local[0] if len(local) == 1 else None
+
+
+def _rings(env: Mapping[str, str]) -> list[str]:
+    return env.get(JOB, "").splitlines()
+
+
+def _ring_meant(env: Mapping[str, str], job: str | None) -> str:
+    """The latest stands in for the launcher's name, if no ring has had that."""
+    name, rings = job or env["RINGSUM_JOB"], _rings(env)
+    return rings[-1] if rings and name not in rings else name

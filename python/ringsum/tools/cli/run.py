@@ -22,7 +22,7 @@ from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
 from ringsum.launch.identity import Claim
 from ringsum.launch.printer import Printer
-from ringsum.launch.reasons import Fate
+from ringsum.launch.reasons import LACKS_RANK_0
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
@@ -179,11 +179,11 @@ def _run_here(
         fleet.start()
         local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
-        if fleet.crew.make_up_for_rank_0():
-            code = fleet.wait(keeps_store=True) or code
-        if fleet.crew.has_succeeded and (not heard or fleet.crew.fate == Fate.FINISHED):
+        if fleet.crew.has_succeeded and not heard:
             if code:
                 printer("ringsum", "the job has succeeded without the workers that it lost", True)
+            if fleet.crew.workers[0].returncode:
+                printer("ringsum", LACKS_RANK_0, True)
             return 0
         if fleet.crew.is_paused:
             return LOST

@@ -2,11 +2,12 @@
 
 import signal
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from ringsum.tools.cli import orders
 from ringsum.tools.watch import State
-from staged_fleet import fleet  # noqa: F401
+from staged_fleet import Worker, fleet  # noqa: F401
 
 
 def end(workers):
@@ -132,3 +133,16 @@ def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, ope
         other.exit(0)
     fleet.wait(60)
     assert fleet.result() == 0
+
+
+def test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers(fleet):
+    lost, *_ = fleet.start("abc")
+    lost.is_silent = True
+    end(fleet.stepping)
+    with mock.patch.object(Worker, "script", lambda worker: worker.report("finished")):
+        fleet.wait(60)
+    assert [worker.told["WORLD_SIZE"] for worker in fleet.stepping] == ["3", "3"]
+    for worker in fleet.stepping:
+        worker.report("joining")
+    fleet.wait(60)
+    assert [worker.told["WORLD_SIZE"] for worker in fleet.stepping] == ["2", "2"]

@@ -158,6 +158,8 @@ class Roster:
     """Half its hosts' workers wait in `join`."""
     has_a_result: bool = False
     """A script has run to its end, after a `Job` that had confirmed its last checkpoint."""
+    is_a_rerun: bool = False
+    """It only passes ended `Job`s. It keeps the last one's size, by which they were set up."""
     reruns: int = 0
     """Of what follows the `Job`, since rank 0 had failed to get there."""
     pause: Cause = Cause.NONE

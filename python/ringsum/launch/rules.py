@@ -282,7 +282,11 @@ class _Decision:
         chosen = [agent or (spares.pop(0) if spares else "") for agent in chosen] + spares
         chosen = [*filter(None, chosen)][:size]
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
-        roster.generation, roster.size, roster.started_at = roster.generation + 1, size, time.time()
+        is_past = is_past_a_job(roster.stage) or self._only_passes_jobs()
+        roster.is_a_rerun = is_past and not roster.is_whole
+        roster.size = roster.size if roster.is_a_rerun else size
+        roster.seats += [Seat()] * (roster.size - size)
+        roster.generation, roster.started_at = roster.generation + 1, time.time()
         roster.master, roster.has_a_result = self.reports[chosen[0]].address, False
         roster.stage, roster.pause, roster.idle = 0, Cause.NONE, []
         roster.has_paused = roster.is_signalled = False
@@ -291,6 +295,9 @@ class _Decision:
         if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
             line += f", without {some_of(missing)}"
         self._enter(RUNNING, line + (f"; spares: {_hosts(spares)}" if spares else ""))
+
+    def _only_passes_jobs(self) -> bool:
+        return self.roster.is_a_rerun and self.roster.stage % 2 == 0
 
     # ---- In a generation
 
@@ -302,7 +309,8 @@ class _Decision:
         staying = [report for report in seats.values() if not report.leaves]
         failed = [report for report in staying if report.failure or report.is_lost]
         succeeded = [report for report in staying if report.fate == Fate.FINISHED]
-        is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
+        is_short = len(seats) < roster.size and not self._only_passes_jobs()
+        is_short |= any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
         is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
         # Past a `Job` nobody needs the others, which may be exporting.
@@ -465,11 +473,13 @@ class _Decision:
         is_signalled = any(report.leaves for report in reports)
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
+        if self._only_passes_jobs():  # Its empty seats are no loss.
+            has_lost_a_host = any(map(self._is_silent, roster.seats))
         roster.restart_count += any(r.has_formed or (r.failure and has_failed) for r in reports)
         if time.time() - roster.started_at > FORGIVES_AFTER_SECONDS:
             roster.failures, roster.suspects = 0, []
         if is_past_a_job(roster.stage):
-            if not (is_signalled or has_lost_a_host):
+            if not is_signalled and roster.seats[0].agent in self.present:
                 roster.reruns += 1
                 roster.benched = [*roster.benched, roster.seats[0].agent]
             if roster.reruns > terms.restarts:

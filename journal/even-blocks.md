@@ -15,6 +15,8 @@ With weights `w`, a block's error is in proportion to `Σ x²/w²` times the mea
 
 The allowance is counted on this step's gradients alone. What a block feeds back has the shape of the weights, so a limit on the ratio for the whole block would let that noise hide the harm.
 
+After a child has sent a block even, the allowance is an eighth of that, for [a reason that took a trace to find](bugs/changing-gradients-run-away.md).
+
 The header had no spare bit. Its top bit used to mark a stale block, and now marks an even one. Stale blocks are always even. An even block's scale gives up its last bit, or two if it is stale, to say which it is.
 A first version left those bits in the scale and rounded to them. That was biased by 0.4% beside a power of two.
 

@@ -27,6 +27,7 @@ The four at size 8 are single steps, 17 or more apart, which are flushed as any 
 Of 196 patterns on real processes, 150 had such a step at a7a2fd91, and 28 have now. But four of size 1,000 were clean there, and now give 400 to 600.
 
 **Tried.** Never flushing a widened tensor for a fall took that 435 to 12. But noise then outlasted the third step after a spike, which a test forbids.
+A flush at 32 bits after such a rise mended neither of the two worst of those four, and took the 28 to 31.
 
 **Cost.** Over these patterns a result has up to 0.9 more bits a value.
 

@@ -208,7 +208,7 @@ impl Consensus {
             if self.give_up_at().is_some_and(|at| at <= now) {
                 self.skipping.participation.give_up();
                 self.restart(self.generation().after_stalls(self.generation().stalls() + 1));
-            } else if self.is_in_the_way(now) {
+            } else if self.is_in_the_way(now) || self.may_step_without_callers() {
                 self.restart(self.generation().after_stalls(LAST_STALL));
             }
             let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
@@ -249,6 +249,16 @@ impl Consensus {
             && self.attempt().is_some()
             && self.is_awaited()
             && participation.stalled_at(self.waiting().duration(1, 0)).is_some_and(|at| at <= now)
+    }
+
+    /// Whether we are leaving, and the others may abstain unasked. Between us we could commit steps
+    /// that no script has begun, so they must wait for a cutoff.
+    fn may_step_without_callers(&self) -> bool {
+        self.is_leaving()
+            && self.skipping.some_may_rest
+            && self.generation().stalls() < LAST_STALL
+            && self.progress == Progress::Partial
+            && self.attempt().is_some()
     }
 
     /// Starts the attempt over. Only a member that has yet to send all its part sets this off, so

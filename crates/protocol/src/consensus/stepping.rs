@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Commit, Consensus, Output, Phase};
 use crate::commit_tree::{self, Count, Summary, Vote, Votes};
+use crate::decide::Proposal;
 use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
 use crate::norms::Norm;
@@ -147,7 +148,10 @@ impl Consensus {
 
     /// Between two rounds, a view change wastes no work.
     fn stop_for_proposals(&mut self, now: Duration) {
-        let is_between = self.handed_in.is_none() || self.awaits_heirs();
+        // A leaver's slow round may be held by a later leaver, which waits for this very admission.
+        let admits = || self.proposals.iter().any(|it| matches!(it, Proposal::Admit { .. }));
+        let is_held = self.is_leaving() && self.lateness.is_some() && admits();
+        let is_between = self.handed_in.is_none() || self.awaits_heirs() || is_held;
         if !self.proposals.is_empty() && is_between && self.store_is_up {
             self.stop(now);
         }

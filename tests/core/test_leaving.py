@@ -1,6 +1,7 @@
 """`leave()` is a flush and a close. Nobody waits for it, and it loses nothing or says so."""
 
 import math
+import time
 from collections.abc import Sequence
 from concurrent import futures
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
+from open_bugs import is_open
 from support import until
 from threaded_job import SHAPES, Job, Tensors, copy, crash, gradient, norm_of, total
 
@@ -50,23 +52,48 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
-@pytest.mark.parametrize(("go", "away"), [(1, 2), (2, 2), (2, 1)])
-def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(job, go, away):
+@pytest.mark.parametrize(("go", "away", "gap"), [(1, 2, 0), (2, 2, 0), (2, 1, 0), (2, 2, 1)])
+def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(job, go, away, gap):
     rings = job.found(go + away, min_workers=min(go, away), step_timeout=2)
     leavers, others = rings[:go], rings[go:]
     job.step(rings)
     job.step(leavers)
-    leaving = job.start(lambda: all(job.each(leavers, lambda ring: ring.leave(120))))
+
+    def leave(ring: ringsum.Ring) -> bool:
+        time.sleep(gap * leavers.index(ring))
+        return ring.leave(120)
+
+    leaving = job.start(lambda: all(job.each(leavers, leave)))
     with pytest.raises(futures.TimeoutError):
-        leaving.result(1)
+        leaving.result(1 + gap)
 
     def come_back(ring: ringsum.Ring) -> None:
-        while not leaving.done():
+        while True:
             list(ring.catch_up())
-            ring.allreduce(gradient(SHAPES, ring.next_step))
+            step = ring.allreduce(gradient(SHAPES, ring.next_step), note=b"end" * leaving.done())
+            if any(step.notes.values()):
+                return
 
-    job.each(others, come_back)
+    job.start(job.each, others, come_back).result(45)
     assert leaving.result() and not any(ring.write_offs for ring in rings)
+
+
+def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> None:
+    stayer, *leavers = rings = job.found(3, straggler_wait=1.0, min_workers=2)
+    job.step(rings)
+    job.each(leavers, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
+    leaving = [job.start(ring.leave, 120) for ring in leavers]
+    futures.wait(leaving, timeout=2)
+    assert [step.members for step in stayer.catch_up()] == [("w1", "w2")]
+    assert stayer.allreduce(gradient(SHAPES, 2)).members == ("w0",)
+
+
+@is_open("steps-with-no-member-run-away")
+def test_abstainers_make_no_step_while_the_only_gradient_is_late(job: Job) -> None:
+    _, *abstainers = rings = job.found(3, straggler_wait=0.3)
+    job.step(rings)
+    steps = [job.start(ring.begin().finish) for ring in abstainers]
+    assert not futures.wait(steps, timeout=60).done
 
 
 def test_a_skipped_worker_leaves_with_its_residual(job: Job) -> None:

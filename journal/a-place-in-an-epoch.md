@@ -20,6 +20,18 @@ SpeechBrain and Fabric keep their own places.
 If a resume finds another order, it warns and goes on, as a `Loader` does. An error there would end an unattended run for good, over part of one epoch.
 Lightning's default then leaves the resume to Lightning, since the loader may have kept its own place. That is decided by the first batch, so that nothing need be held back.
 
+## What the script has loaded
+
+A Lightning script may load its sampler's state by itself, and putting ours over that lost samples. These ways to leave it alone were weighed:
+
+| | why not, or why |
+|---|---|
+| Put ours back, and undo that if the first batch differs | The trial uses up the sampler's flag, or lhotse's loaded iterator. |
+| Put nothing back if the script has a hook for checkpoints | Most such hooks save something else. |
+| Compare the sampler's counts and flags with those of the first launch | Chosen. A place in a list or a dict is not seen, but is not written either. |
+
+To see the script's `set_epoch`, its class's method is wrapped. A wrapper on the object would get into its pickles, and a marked integer into checkpoints.
+
 ## Cost
 
 CPU time on one core of a busy machine, as the mean of 300 calls.

@@ -6,7 +6,7 @@
 
 **Cause.** A flush is agreed one step ahead, and a stream's end was not known then. Nor was `max_steps` looked at.
 
-**Fix.** With compression and checkpoints by epochs, the stream is read one step ahead. The last epoch's length would not serve in the first.
+**Fix.** With compression and checkpoints by epochs, the stream is read one step ahead. The last epoch's length would not serve in the first, and is used only [if the script saves state of its own](a-stream-that-is-not-read-ahead-ends-unflushed.md).
 
 **Cost.** One step's batches more in memory.
 

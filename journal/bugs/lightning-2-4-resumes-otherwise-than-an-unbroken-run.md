@@ -1,11 +1,15 @@
-# Lightning 2.4 resumes otherwise than an unbroken run
+# Lightning 2.4 resumed otherwise than an unbroken run
 
-**Open.** The sweep of signals found it, on the oldest releases.
+**Partly fixed.** The sweep of signals found it, on the oldest releases.
 
-**How it shows.** After a resume inside an epoch, the batches are those of an unbroken run, but later scores are not. Release 2.6 agrees.
+**How it showed.** After a resume, the batches were those of an unbroken run, but later scores were not.
 
-**Cause.** By reading, 2.4's own loop steps an epoch's schedulers twice in the epoch that it has resumed. It also runs that epoch's start, and a validation that it had made, again.
+**Cause.** Its loop steps the resumed epoch's schedulers twice, repeats a validation or an epoch's end, and cuts a due validation short.
 
-**Attempt.** None. Clearing the loop's `restarting` once the resumed epoch has begun is the first thing to try.
+**Fix.** The strategy clears each loop's `restarting` where that has served its purpose.
 
-**Test.** Lightning's cases of `test_signal_sweep.py`, which may fail under `make oldest-frameworks`.
+**Left.** 2.4 runs a resumed epoch's `on_train_epoch_start` again, so the case `lightning stream saving` is expected to fail there. So is `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch`, since a save in a resume's `on_train_start` seems to be from between two epochs.
+
+**Cost.** None.
+
+**Test.** `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, under `make oldest-frameworks`.

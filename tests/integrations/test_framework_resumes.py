@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+from importlib import metadata
 
 import pytest
 import torch
@@ -57,7 +58,10 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],
 )
-def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
+def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path, request):
+    if case.endswith("a_resumes_first_batch") and metadata.version("lightning").startswith("2.4."):
+        reason = "this release has set its count of epochs back by on_train_start"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
 
 
@@ -79,6 +83,16 @@ def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
     unbroken = swept("lightning", tmp_path / "unbroken", **options).succeeded()
     resumed = swept("lightning", tmp_path / "resumed", stops=[("SIGKILL", 6)], **options)
     assert resumed.succeeded().weights.equal(unbroken.weights)
+
+
+@pytest.mark.parametrize(
+    "epochs",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no length is known")), 2],
+)
+def test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead(epochs, tmp_path):
+    more = {"habit": "saves more", "max_epochs": epochs}
+    swept("lightning", tmp_path, "stream", more, ringsum={}, width=2048).succeeded()
+    assert torch.load(tmp_path / "out/newest.ckpt")["ringsum"]["model"]["exact"]
 
 
 def test_lightning_flushes_before_the_checkpoint_of_its_last_step(tmp_path):

@@ -26,6 +26,8 @@ def failing(case, reason):
         "APlateauScheduler",
         "AStopInsideAnEpoch",
         "AStopByMaxSteps",
+        failing("APlateauSchedulerAtAnEpochsEnd", "Lightning saves before that scheduler's step"),
+        failing("AnOrderThatIsFixedBeforeTheFit", "nothing shows that the script has told it"),
         failing("AStopBeforeAnEpochsOwnEnd", "the script's own end of that epoch has been run"),
     ],
 )

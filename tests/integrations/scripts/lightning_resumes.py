@@ -207,6 +207,18 @@ class APlateauScheduler(BatchesThatSetEpochLists):
         return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "flat"}
 
 
+class APlateauSchedulerAtAnEpochsEnd(APlateauScheduler):
+    saving = ()
+
+
+class AnOrderThatIsFixedBeforeTheFit(BatchesThatSetEpochLists):
+    def setup(self, stage):
+        self.source.set_epoch(7)
+
+    def on_train_epoch_start(self):
+        assert self.source.batches == shuffled(7)
+
+
 class AStopInsideAnEpoch(BatchesThatSetEpochLists):
     saving = ()
 

@@ -46,6 +46,10 @@ class Module(lightning.LightningModule):
         return [optimizer], [torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)]
 
 
+if habit == "saves more":
+    Module.on_save_checkpoint = lambda _, checkpoint: checkpoint.update(more=1)
+
+
 class SavingOnException(lightning.Callback):
     def on_exception(self, trainer, module, exception):
         if trainer.received_sigterm or isinstance(exception, MemoryError):

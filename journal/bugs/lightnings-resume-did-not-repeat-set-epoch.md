@@ -1,0 +1,13 @@
+# Lightning's resume did not repeat the script's `set_epoch`
+
+**Fixed.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
+
+**How it showed.** A sampler made its batches in `set_epoch`, which the script called in `on_train_epoch_start`. The resumed epoch had 35 distinct samples of 48, with a warning.
+
+**Cause.** Lightning skips that hook inside an epoch, and ringsum wrote only the attribute.
+
+**Fix.** The mark has the call's number, and the resume repeats the call.
+
+**Cost.** None.
+
+**Test.** `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`.

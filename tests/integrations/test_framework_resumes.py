@@ -153,11 +153,19 @@ def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(f
     assert_ends_alike(ours, stock)
 
 
-@pytest.mark.xfail(strict=True, reason="Lightning's count of batches is kept, and not its samples")
-def test_lightning_ends_its_epoch_whole_on_fewer_workers(tmp_path):
-    more = BY_STEPS["lightning"]
-    made = batches(swept("lightning", tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
-    command = [str(HERE / "scripts/swept_lightning.py")]
+@pytest.mark.parametrize(
+    "framework",
+    [
+        "accelerate",
+        "lightning",
+        pytest.param(
+            "transformers", marks=pytest.mark.xfail(strict=True, reason="it goes by steps")
+        ),
+    ],
+)
+def test_a_shuffled_epoch_ends_whole_on_fewer_workers(framework, tmp_path):
+    more, command = BY_STEPS[framework], [str(HERE / f"scripts/swept_{framework}.py")]
+    made = batches(swept(framework, tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
     rest = batches(run(None, tmp_path, workers=1, command=command, more=more).succeeded())
     epoch = [made[rank, step] for rank in (0, 1) for step in (5, 6)]
     epoch += [rest[0, step] for step in range(7, 11)]

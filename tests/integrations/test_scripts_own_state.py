@@ -36,6 +36,12 @@ def test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did(case, t
     run(None, tmp_path, workers=2, command=command).succeeded()
 
 
+def test_lightning_leaves_a_samplers_own_place_alone_on_fewer_workers(tmp_path):
+    command = [str(HERE / "scripts/lightning_resumes.py"), "ASamplerWithACursor"]
+    run(None, tmp_path, workers=2, command=command).succeeded()
+    run(None, tmp_path, workers=1, command=command, more={"is_resized": True}).succeeded()
+
+
 def accelerate_resumes(case, folder):
     return run(None, folder, workers=2, command=[str(HERE / "scripts/accelerate_resumes.py"), case])
 

@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 from torch import Tensor
+from torch.utils.data import DistributedSampler
 
 from ringsum.integrations import lightning_counts as counts
 from ringsum.integrations import marks
@@ -51,9 +52,11 @@ class Place:
         self.stream_length: float = math.inf
         """Of this epoch, once its end is in sight. Where nothing is read ahead, the last one's."""
         self._last_length: float = math.inf
-        self._may_read_ahead = self._ends_an_epoch = self.is_making_loaders = False
+        self._script_saves = self._ends_an_epoch = self.is_making_loaders = False
         self._is_cut_short = self._has_trained = False
         """The fit has stopped inside this epoch, and this launch has begun a batch."""
+        self._old_turn: int | None = None
+        self._is_resized = False
         self._fresh: list[State] = []
         self._made = 0
         """So many loaders of this epoch."""
@@ -106,8 +109,10 @@ class Place:
         elif self._loaded or not self._is_optional:
             self._is_resuming, self._batches = True, batches
             self._unchecked = Mark(batches, seed=old.seed if old else None)
+            self._old_turn = saved.get("turn")
             if self._loaded and len(saved["marks"][0]) != self._trainer.world_size:
                 self._loaded = [each.moved_to(batches) for each in self._loaded]
+                self._is_resized = True
             counts.rewind(loop, batches)
 
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
@@ -116,15 +121,16 @@ class Place:
         logged = self._trainer._logger_connector._callback_metrics
         metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
         epoch = {"length": self._last_length, "is_cut_short": self._is_cut_short}
+        epoch |= {"turn": self._turn()}
         return {"marks": marks.gathered(own), "metrics": metrics} | epoch
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
         vars(self._loop).update(on_advance_start=self._begin_epoch, advance=self._run_epoch)
-        # A place that the script saves would be ahead of the training.
-        self._may_read_ahead = not _script_has(self._trainer, "on_save_checkpoint", "state_dict")
+        self._script_saves = _script_has(self._trainer, "on_save_checkpoint", "state_dict")
         for index, data in enumerate(self._followed()[: len(self._loaded)]):
             self._loaded[index] = self._take_up(data, self._loaded[index])
+        self._keep_the_sample()
         if self._ends_an_epoch:
             self._loaded = []  # A save at that end has what its hooks have changed.
         if self._is_resuming and self._loop.epoch_progress.current.processed < self._next_epoch:
@@ -148,7 +154,8 @@ class Place:
         is_followed = len(readings) == len(combined.iterators) and not self._takes_an_iterator()
         if fetcher.done:
             self._last_length = self._loop.batch_idx + 1
-        if fetcher.length is None and not self._may_read_ahead:
+        if fetcher.length is None and self._script_saves:
+            # Reading ahead would move a place that it saves.
             is_longer = self._loop.batch_idx >= self._last_length
             self.stream_length = math.inf if is_longer else self._last_length
         elif needs_the_end and is_followed and fetcher.length is None:
@@ -184,6 +191,28 @@ class Place:
             replace(mark, fresh=fresh, told=x.teller.number, script_tells=x.teller.is_needless)
             for mark, fresh, x in zip(own, self._fresh, followed, strict=False)
         ]
+
+    def _turn(self) -> int:
+        """The samples in one batch of all workers, if the order does not depend on that. Else 0."""
+        loaders = [each.loader for each in self._followed() if each.passes.is_indexed]
+        if (
+            len(self._followed()) == len(loaders) == 1
+            and type(loaders[0].sampler) is DistributedSampler
+        ):
+            return int(self._trainer.world_size * (loaders[0].batch_size or 0))
+        return 0
+
+    def _keep_the_sample(self) -> None:
+        """With other workers or another batch size, it is in another batch of the epoch."""
+        if not (self._old_turn and (turn := self._turn())) or turn == self._old_turn:
+            return
+        batches = self._batches * self._old_turn // turn
+        batches -= batches % self._trainer.accumulate_grad_batches
+        if repeats := self._batches * self._old_turn - batches * turn:
+            logger.warning("with its new size of a step, this epoch repeats %d samples", repeats)
+        progress = vars(self._loop.epoch_loop.batch_progress.current)
+        progress.update({name: each + batches - self._batches for name, each in progress.items()})
+        self._batches, self._loaded = batches, [each.moved_to(batches) for each in self._loaded]
 
     def _may_reopen(self) -> bool:
         """The epoch's end then runs twice, and a stream is read up to its place."""
@@ -239,7 +268,11 @@ class Place:
                 mark = mark.moved_to(mark.batches % length)
             data.resumed = {self._batches: mark}
             stream = getattr(data.loader, "dataset", data.loader)
-            if not (self._is_optional and getattr(stream, "may_begin_again", False)):
+            # At another size, no digest would show that the script has loaded a place.
+            is_unclear = self._is_resized and self._script_saves and not self._turn()
+            if not (
+                self._is_optional and (is_unclear or getattr(stream, "may_begin_again", False))
+            ):
                 data.next_mark, data.is_optional = mark, self._is_optional
         iter(self._loop._data_fetcher)
         for index, each in enumerate(combined._iterator.iterators):

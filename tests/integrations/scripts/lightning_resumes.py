@@ -255,7 +255,7 @@ def fit(kind, folder, checkpoint=None, stop=-1):
 
 
 def compare(kind):
-    whole = fit(kind, "out")
+    whole = fit(kind, "again" if trial.options.more.get("is_resized") else "out")
     for stop in (2, 5) if kind.__name__.startswith("AStop") else ():
         fit(kind, "out", stop=stop)
         assert Path(f"out/step={stop}.ckpt").exists()

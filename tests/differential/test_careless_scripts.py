@@ -132,9 +132,15 @@ def test_a_restart_cannot_load_a_torch_save_in_which_rank_0_died(launch, tmp_pat
 
 
 @needs_root
-def test_a_writer_that_drops_the_error_of_its_close_leaves_a_torn_file(launch, tmp_path):
+def test_a_writer_that_drops_the_error_of_its_close_leaves_a_torn_file(
+    launch, tmp_path, way, capfd
+):
     (small := tmp_path / "small").mkdir()
     mount = f'mount -t tmpfs -o size=256k small {small} && exec "$@"'
     prefix = ["unshare", "-m", "sh", "-c", mount, "-"]
-    assert launch("drops_the_error_of_a_full_disk", restarts=0, prefix=prefix) == 0
-    assert seen(tmp_path) == [{"size": 4096}] * 2
+    code = launch("drops_the_error_of_a_full_disk", restarts=0, prefix=prefix)
+    if way == "ddp":
+        assert (code, seen(tmp_path)) == (0, [{"size": 4096}] * 2)
+    else:  # The wrapper does not confirm it.
+        said = capfd.readouterr().err
+        assert code and not seen(tmp_path) and "SaveFailed" in said and "No space left" in said

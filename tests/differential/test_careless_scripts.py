@@ -14,10 +14,7 @@ from safetensors.torch import load_file
 from support import needs_root, until
 
 SCRIPT = Path(__file__).with_name("careless_training.py")
-pytestmark = [
-    pytest.mark.skipif("DIFFERENTIAL_SCRIPTS" not in os.environ, reason="for `make differential`"),
-    pytest.mark.parametrize("way", ["ddp", "wrapper"]),
-]
+pytestmark = pytest.mark.parametrize("way", ["ddp", "wrapper"])
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+from importlib import metadata
 
 import pytest
 import torch
@@ -57,7 +58,10 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],
 )
-def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
+def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path, request):
+    if case.endswith("a_resumes_first_batch") and metadata.version("lightning").startswith("2.4."):
+        reason = "this release has set its count of epochs back by on_train_start"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
 
 
@@ -79,6 +83,16 @@ def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
     unbroken = swept("lightning", tmp_path / "unbroken", **options).succeeded()
     resumed = swept("lightning", tmp_path / "resumed", stops=[("SIGKILL", 6)], **options)
     assert resumed.succeeded().weights.equal(unbroken.weights)
+
+
+@pytest.mark.parametrize(
+    "epochs",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no length is known")), 2],
+)
+def test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead(epochs, tmp_path):
+    more = {"habit": "saves more", "max_epochs": epochs}
+    swept("lightning", tmp_path, "stream", more, ringsum={}, width=2048).succeeded()
+    assert torch.load(tmp_path / "out/newest.ckpt")["ringsum"]["model"]["exact"]
 
 
 def test_lightning_flushes_before_the_checkpoint_of_its_last_step(tmp_path):
@@ -139,11 +153,19 @@ def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(f
     assert_ends_alike(ours, stock)
 
 
-@pytest.mark.xfail(strict=True, reason="Lightning's count of batches is kept, and not its samples")
-def test_lightning_ends_its_epoch_whole_on_fewer_workers(tmp_path):
-    more = BY_STEPS["lightning"]
-    made = batches(swept("lightning", tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
-    command = [str(HERE / "scripts/swept_lightning.py")]
+@pytest.mark.parametrize(
+    "framework",
+    [
+        "accelerate",
+        "lightning",
+        pytest.param(
+            "transformers", marks=pytest.mark.xfail(strict=True, reason="it goes by steps")
+        ),
+    ],
+)
+def test_a_shuffled_epoch_ends_whole_on_fewer_workers(framework, tmp_path):
+    more, command = BY_STEPS[framework], [str(HERE / f"scripts/swept_{framework}.py")]
+    made = batches(swept(framework, tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
     rest = batches(run(None, tmp_path, workers=1, command=command, more=more).succeeded())
     epoch = [made[rank, step] for rank in (0, 1) for step in (5, 6)]
     epoch += [rest[0, step] for step in range(7, 11)]

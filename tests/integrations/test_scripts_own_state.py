@@ -26,12 +26,20 @@ def failing(case, reason):
         "APlateauScheduler",
         "AStopInsideAnEpoch",
         "AStopByMaxSteps",
+        failing("APlateauSchedulerAtAnEpochsEnd", "Lightning saves before that scheduler's step"),
+        failing("AnOrderThatIsFixedBeforeTheFit", "nothing shows that the script has told it"),
         failing("AStopBeforeAnEpochsOwnEnd", "the script's own end of that epoch has been run"),
     ],
 )
 def test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did(case, tmp_path):
     command = [str(HERE / "scripts/lightning_resumes.py"), case]
     run(None, tmp_path, workers=2, command=command).succeeded()
+
+
+def test_lightning_leaves_a_samplers_own_place_alone_on_fewer_workers(tmp_path):
+    command = [str(HERE / "scripts/lightning_resumes.py"), "ASamplerWithACursor"]
+    run(None, tmp_path, workers=2, command=command).succeeded()
+    run(None, tmp_path, workers=1, command=command, more={"is_resized": True}).succeeded()
 
 
 def accelerate_resumes(case, folder):

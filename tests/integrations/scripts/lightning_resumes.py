@@ -207,6 +207,18 @@ class APlateauScheduler(BatchesThatSetEpochLists):
         return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "flat"}
 
 
+class APlateauSchedulerAtAnEpochsEnd(APlateauScheduler):
+    saving = ()
+
+
+class AnOrderThatIsFixedBeforeTheFit(BatchesThatSetEpochLists):
+    def setup(self, stage):
+        self.source.set_epoch(7)
+
+    def on_train_epoch_start(self):
+        assert self.source.batches == shuffled(7)
+
+
 class AStopInsideAnEpoch(BatchesThatSetEpochLists):
     saving = ()
 
@@ -243,7 +255,7 @@ def fit(kind, folder, checkpoint=None, stop=-1):
 
 
 def compare(kind):
-    whole = fit(kind, "out")
+    whole = fit(kind, "again" if trial.options.more.get("is_resized") else "out")
     for stop in (2, 5) if kind.__name__.startswith("AStop") else ():
         fit(kind, "out", stop=stop)
         assert Path(f"out/step={stop}.ckpt").exists()

@@ -122,6 +122,10 @@ class Checkpoints:
         return self._member.ledger.wanted is not None and self._stage is None
 
     @property
+    def is_as_saved(self) -> bool:
+        return self._member.is_as_saved
+
+    @property
     def holds_training(self) -> bool:
         """The next round must carry notes only, and leave the state as it is.
 

@@ -150,7 +150,7 @@ class Writing(Stage):
             return self
         self._blame_the_silent()
         snapshot = self.member.snapshot
-        news.is_ours = snapshot is not None and snapshot.digest.result() == self.agreed
+        self.member.is_as_saved = snapshot is not None and snapshot.digest.result() == self.agreed
         return Confirming(self.member, self.member.well_first(good & crew), self.save)
 
     def _shares(self) -> tuple[int, ...]:

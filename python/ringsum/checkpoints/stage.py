@@ -66,8 +66,6 @@ class News:
     confirmed: Checkpoint | None = None
     differing: tuple[str, ...] = ()
     """Workers whose state was not the majority's at this save. They must take a copy."""
-    is_ours: bool | None = None
-    """Once a save is written: this member's state has its hash, even if nobody has heard that."""
 
 
 @dataclass
@@ -111,6 +109,8 @@ class Member:
     run: str = ""
     waited: float = 0.0
     """Seconds since the save under way was first begun, or since a resume last made progress."""
+    is_as_saved: bool = False
+    """Its state had the hash of the last save that was written, even if nobody has heard that."""
     snapshot: Snapshot | None = None
     pool: Pool = field(default_factory=Pool)
     files: list[File] = field(default_factory=list)

@@ -75,7 +75,7 @@ class Rounds:
         self._save_began = time.monotonic()
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
-        self._was_late = self._is_as_saved = False
+        self._was_late = False
         """A late worker's hash goes unheard, so it must itself compare that with the save's."""
         self._ends_for_all = False
         self.is_applying = False
@@ -101,7 +101,7 @@ class Rounds:
                 "the job in %s has ended already, at step %d", folder.location, final.step
             )
             folder.load(final, self._machine.state)
-        elif self._was_late and not self._is_as_saved and self._last_saved:
+        elif self._was_late and not self._checkpoints.is_as_saved and self._last_saved:
             self._checkpoints.folder.load(self._last_saved, self._machine.state)
         report_finished()
 
@@ -322,8 +322,6 @@ class Rounds:
 
     def _follow_saves(self, news: News) -> None:
         course = self._course
-        if news.is_ours is not None:
-            self._is_as_saved = news.is_ours
         if saved := news.confirmed:
             self._last_saved = saved
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)

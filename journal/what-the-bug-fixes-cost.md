@@ -90,3 +90,22 @@ Those gradients are steady. Steps that differ much in size now send up to twice 
 ## Not measured
 
 Each fix by itself, shaped links, 1.2e9 values, replicas, the DDP hook, several summed passes, the frameworks, saves, and a GPU.
+
+## Again, at fd014d8a
+
+After the fixes to the launcher, the ring, slow swings and `Job`'s loads, by the same method on the same kind of machine, with three runs each.
+
+| | a7a2fd91 | fd014d8a |
+|---|--:|--:|
+| Encode, core-ns a value | 1.82 (1.81 to 1.90) | **2.19** (1.93 to 2.22) |
+| ... with `columns=300` | 2.01 (2.01 to 2.14) | **2.31** (2.24 to 2.41) |
+| Decode | 0.52 (0.51 to 0.53) | 0.59 (0.51 to 0.61) |
+| `Job`, small, ms a step | 4.3 (4.0 to 6.2) | 5.2 (4.8 to 6.6) |
+| `Job`, deep | 72 (68 to 73) | 76 (66 to 89) |
+| `DataParallel`, small | 3.8 (3.3 to 5.6) | 4.0 (3.9 to 4.3) |
+| `DataParallel`, deep | 63 (63 to 84) | 70 (65 to 123) |
+| `join`, 16e6 values | 84 (75 to 93) | 79 (72 to 84) |
+| ... its compression | 19.72 | 19.72 |
+| A round of `Job` on 256 workers with `Batches`, ms of CPU time | 0.93 (0.48 to 0.94) | 1.24 (0.89 to 1.53) |
+
+Only encoding's ranges lie apart. It takes 15 to 20% longer than the release's.

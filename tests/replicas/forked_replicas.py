@@ -39,7 +39,7 @@ def run(script, replicas=2, processes=2, *, is_separate=False, **settings):
     ports = [socket.socket() for _ in range(replicas)]
     for reserved in ports:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
+        reserved.bind(("", 0))
     try:
         for rank in range(len(codes)):
             size = processes if is_separate else len(codes)

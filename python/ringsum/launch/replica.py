@@ -29,7 +29,7 @@ def main(processes: int, command: list[str]) -> int:
     with socket.socket() as reserved:
         # Held until the end, so that no other replica on this host is given it.
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
+        reserved.bind(("", 0))
         env = dict(os.environ)
         if env.get("RINGSUM_REPLICA"):
             env |= dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE"], str(processes))

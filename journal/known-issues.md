@@ -10,168 +10,128 @@ What is still open comes first, by class. Each named test exists, but none was r
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`. Left: a writer that itself drops the error, as `ndarray.tofile` does (xfail: that test's case of `tofile`), and an unclosed archive inside a folder, whose check refused good saves and was undone (no test) |
-| [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **partly**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`. Left: after a requeue with a new secret on etcd. Not tried; no test |
-| [K6](../docs/guarantees.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **open**: Not tried; no test |
-| [K96](a-place-in-an-epoch.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **partly**: Lightning now resumes at its batch by default: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: all the rest. Not tried; no test expects better than DDP |
-| [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Designs were weighed, and none was built; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
-| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **open**: Not tried; xfail `a_function_that_pickles_one_processs_shards_fails` |
-| [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **open**: Not tried; no test |
-| [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **partly**: `lightning_shows_sigterm_to_every_workers_hooks`. Left, by reading: `training_step`, and hooks before the update's end; no test |
-| [a late host runs both stages again](bugs/a-late-host-runs-both-stages-again.md) | After two unnamed launches have succeeded on two hosts, a late host runs both again alone, and can write over their results | loss | caused by a fix | **open**: Not tried; no test |
+| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, `test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end`. Left: a program or native library whose error the function ignores, and a forked child; xfail: the first test's case of `os.system` |
+| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **open**: Letting a spike's residual wait spoilt the saved model. The other cases were not tried; xfail `test_a_spike_of_six_steps_loses_no_residual_with_the_wrappers_tuning` |
+| [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **partly**: Of 14 items, nine are wholly the script's doing, one is impossible, and Lightning's is fixed: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: what the rows K1, K19 and "all restart overwrites checkpoint" list, with their xfails |
+| [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Keeping such files filled the disk of a script that does resume, and was undone; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
+| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
+| [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
-| [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
-| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **open**: Letting the error wait spoilt the saved model, and was undone; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
-| [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **open**: The same attempt as for K10; no test |
-| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
-| [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`. Left: an endless stream. Not tried; no test |
-| [K14](../docs/drill.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: Not tried; no test |
-| [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **open**: Not tried; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
-| [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics`. Left: a script that reads one batch ahead; xfail `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead` |
-| [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`. Left: a kill between that save and the next epoch. Taking every `break` for the end lost samples, and was undone; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
-| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_ends_the_update_in_which_sigterm_comes`. Left: a signal that also kills loader processes. Blocking it there hung their decoders, and was undone; xfail `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
-| [a dataset that grows is an epoch late](bugs/a-growing-dataset-is-an-epoch-late.md) | A dataset that a task grows is an epoch late, and its checkpoint does not resume | wrong | known | **partly**: `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`. Left: a `Stream`'s shards, with a warning. Refusing that ended sound jobs, and was undone; xfail `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` |
-| [a resume overwrites a scripts constant](bugs/a-load-overwrote-a-scripts-constant.md) | A resume overwrites a constant that an object's state names | wrong | known | **partly**: `test_a_constant_that_an_objects_state_names_is_not_overwritten`. Left: a resume from a checkpoint of 0.2.0, which does not say which tensors were replaced; no test |
-| [a resume sorts an objects state](bugs/a-load-sorted-an-objects-state.md) | A resume gives an object its state in alphabetical order | wrong | known | **partly**: `test_an_object_gets_its_state_in_the_order_that_was_saved`. Left: a checkpoint of 0.2.0 has lost the order, if the object is empty until the load; no test |
-| [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **partly**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`. Left: the restart dies again just after contributing; no test |
-| [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **partly**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`. Left: the first checker still finds one tensor of about 200 just over its bound of 4, where the worst was 231. Not traced; no test |
-| [a cached good batch hides an outage](bugs/a-cache-hides-an-outage.md) | A dataset's cache hides an outage, and good batches are dropped, aloud | wrong | new | **partly**: `test_an_outage_costs_no_batch_though_a_cache_has_those_that_were_last_read`. Left: a stream that caches its shards; xfail `test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read` |
-| [an accepted rate is not the rate](bugs/an-accepted-rate-is-not-the-rate.md) | An accepted rate is scaled, after `start_from` or a change of scheduler | wrong | new | **partly**: `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded`. Left: a folder of 0.2.0 that began by `start_from` with no scheduler; no test |
-| [skip batches misses the bad batch](bugs/a-rollbacks-skip-misses-batches.md) | With a late worker, `rollback --skip-batches` skips other batches | wrong | new | **partly**: `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`, whose slow read also passes without the fix. Left: a death during the skip, or another number of workers; no test |
-| [an old jobs schedule overruns after the upgrade](bugs/an-old-jobs-schedule-overran.md) | A job of 0.1.0 whose faults added steps overruns its schedule | wrong | new | **partly**: It is refused: `test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows`. Left: a checkpoint from a warm-up only warns; no test |
-| [unnamed jobs share a name](bugs/two-mpich-launches-sum-together.md) | Two jobs that are numbered by hand and have no name can mix, as `default` | wrong | new | **open**: Not tried; no test |
-| [cancelling gradients in lockstep](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | In lockstep, gradients that cancel between workers keep a large error, and get no more bits | wrong | new | **open**: Widening them let a reset link change the bits, and was undone; xfail `test_gradients_that_cancel_get_more_bits_in_lockstep` |
-| [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`. Left: with `num_workers=0`, an item that is cut short, or a shard under the script's own handler; no test |
-| [a frameworks resume at another size](a-place-in-an-epoch.md) | A framework's resume inside an epoch, on another number of workers, repeats and misses samples | wrong | known | **open**: It now warns. No fix was built; no test |
+| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
+| [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **partly**: `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[5]`. Left: as for K10; xfail `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[30]` |
+| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some or is a stream, after three attempts; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
+| [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`, `test_a_ranks_part_is_known_through_unseeded_noise_in_all_of_its_parts`. Left: unseeded noise that drowns every part of an item, whose refusal was undone; xfail `test_a_ranks_part_is_known_though_unseeded_noise_drowns_it` |
+| [K14](bugs/undeclared-state-is-lost.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: A refusal was weighed, and none was built; xfail `test_a_scheduler_that_is_not_declared_resumes_or_is_refused`, which shows a part |
+| [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **partly**: For lhotse's dynamic and simple samplers, `test_each_cut_counts_once_through_resumes_on_other_workers`. Impossible for streams. Left: other samplers; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
+| [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead`. Left: a script that reads ahead and never calls the wrapper; xfail `test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead` |
+| [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`. Left, and impossible: a kill between that save and the next epoch, until which a script that breaks to stop makes the same calls; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
+| [a dataset that grows is an epoch late](bugs/a-growing-dataset-is-an-epoch-late.md) | A dataset that a task grows is an epoch late, and its checkpoint does not resume | wrong | known | **partly**: `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`, `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left`. Left: shards that a task removes from a `Stream`, or that are of the script's own class, with a warning; xfail `test_a_streams_epoch_lacks_the_shards_that_the_last_ones_tasks_removed` |
+| [a resume overwrites a scripts constant](bugs/a-load-overwrote-a-scripts-constant.md) | A resume overwrites a constant that an object's state names | wrong | known | **partly**: `test_a_constant_that_an_objects_state_names_is_not_overwritten`. Left, and impossible: a checkpoint of 0.2.0 has the same bytes for a constant as for a shared tensor; no test |
+| [a resume sorts an objects state](bugs/a-load-sorted-an-objects-state.md) | A resume gives an object its state in alphabetical order | wrong | known | **partly**: `test_an_object_gets_its_state_in_the_order_that_was_saved`. Left, and impossible: a checkpoint of 0.2.0 has lost the order, if the object is empty until the load; no test |
+| [a cached good batch hides an outage](bugs/a-cache-hides-an-outage.md) | A dataset's cache hides an outage, and good batches are dropped, aloud | wrong | new | **partly**: `test_an_outage_costs_no_batch_though_a_cache_has_those_that_were_last_read`, `test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read`. Left: a caching stream's last three shards of an epoch; xfail `test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_rest` |
+| [skip batches misses the bad batch](bugs/a-rollbacks-skip-misses-batches.md) | With a late worker, `rollback --skip-batches` skips other batches | wrong | new | **partly**: `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`, `test_a_rollback_passes_over_the_same_batches_on_another_number_of_workers`. Left: for a `Stream`, a death during the skip or another number of workers; xfail `test_a_rollback_passes_over_a_streams_same_batches_on_another_number_of_workers` |
+| [an old jobs schedule overruns after the upgrade](bugs/an-old-jobs-schedule-overran.md) | A job of 0.1.0 whose faults added steps overruns its schedule | wrong | new | **partly**: It is refused: `test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows`. Left: a checkpoint from a warm-up only warns; xfail `test_a_schedule_that_would_overrun_is_refused_in_its_warm_up_too` |
+| [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`, `test_no_item_counts_that_sigterm_has_cut_short_in_the_worker`. Left: an item of a loader's decoder that sets its own action for SIGTERM; xfail `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` |
+| [a frameworks resume at another size](bugs/a-frameworks-resume-at-another-size.md) | A framework's resume inside an epoch, on another number of workers, repeats and misses samples | wrong | known | **partly**: `test_a_shuffled_epoch_ends_whole_on_fewer_workers`. Left: streams, a script's own samplers, and Trainer (xfail: that test's case `transformers`) |
 | [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **open**: It now warns. No fix was built; xfail `test_a_resume_finds_an_order_that_a_modules_own_generator_drew` |
 | [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **open**: No fix was built; xfail `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` |
-| [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | After a resume inside an epoch, Lightning 2.4's scores differ from an unbroken run's | wrong | new | **open**: Not tried; xfail on 2.4 alone, and not strict, in `tests/integrations/test_signal_sweep.py` |
-| [a load that zeroes first](bugs/a-load-overwrote-a-scripts-constant.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **open**: It still is, for an object's first tensors; no test |
-| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **open**: Not tried; xfail `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
-| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **open**: Not tried; no test |
-| [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
-| [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
-| [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
-| [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
-| a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **open**: Not tried; no test |
-| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached, bare or as an array | wrong | caused by a fix | **open**: Knowing a tensor by its memory broke objects that move or swap modules, and was undone; no test |
-| [swapped tensors](bugs/a-load-overwrote-a-scripts-constant.md) | An object that swaps two tensors, and loads by copying, resumes with both alike | wrong | caused by a fix | **open**: Not tried; no test |
-| [a sample before a reads own loader](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample opens a file whose offset the forks of a `read`'s own `DataLoader` then share | wrong | caused by a fix | **open**: Not tried; no test |
-| shared tensors (aliased) | A resume unties one tensor that an object's state has under two keys | wrong | new | **open**: Not tried; no test |
-| [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **partly**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`. Left, by reading: one with no loader processes where other data has some; no test |
-| [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **open**: Not tried; no test |
-| [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
-| [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
+| [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | Lightning 2.4 resumed otherwise than an unbroken run | wrong | new | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, under `make oldest-frameworks`. Left: 2.4 runs a resumed epoch's `on_train_epoch_start` again, so the case `lightning stream saving` is expected to fail there. So is `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch`, since a save in a resume's `on_train_start` seems to be from between two epochs |
+| [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **partly**: `test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum`. Left: a true 2.7 reads as 17, where it read 1,000, and one far above 10 reads too low; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
+| [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; xfail `test_the_first_copy_fills_a_shared_tensor_that_differs` |
+| [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
+| [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: a tie that the script makes after the start; xfail: that test's case `TiedLater` |
+| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **partly**: `bursts_that_keep_coming_spoil_no_step_between_them`. Left: bursts of about 1,000 times or more. 28 of 196 patterns fail, against 150 in 0.2.0, but four of them passed there; xfail `test_under_join_huge_bursts_spoil_no_step_between_them` |
+| [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **partly**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`. Left, aloud: where rank 0 may not restart. Starting it anyway lost checkpoints, and was undone; xfail `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
+| [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers`. Left: a script that makes a process group of all ranks waits in the rerun; xfail `test_a_rerun_has_every_rank_that_a_process_group_would_wait_for` |
+| [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or the script's own `on_train_epoch_end`, only `resume_in_epoch=True` does so, and the default warns. That hook would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
+| [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
+| [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
+| [accelerate resume restarts a zipped loader](bugs/accelerates-resume-restarts-a-zipped-loader.md) | Accelerate's resume restarts a second loader that is zipped with the first | wrong | new | **open**: It now warns, and zipping both loaders' `epochs()` is exact; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_zipped_loader` |
+| [accelerate resume loses a prefetched batch](bugs/accelerates-resume-loses-a-prefetched-batch.md) | Accelerate's resume loses the batch that a script's prefetcher holds | wrong | new | **open**: No fix was built; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_prefetcher` |
+| [shared tensors (replaced)](bugs/a-load-cut-off-a-view.md) | A load cuts off a tensor that the script replaces for its object and another holder together | wrong | caused by a fix | **partly**: `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`. Left: by reading, a constant array that is wrapped anew at each stage is overwritten (no test). Also a running worker's copy; xfail `test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders` |
+| [accepted schedules](bugs/other-schedulers-kept-the-old-rate.md) | An accepted change of schedulers, or of a `LambdaLR`'s function, keeps the old rate, which can be 0 | wrong | new | **partly**: `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step`, `test_an_accepted_schedule_has_the_rates_of_a_new_run`. Left: a `LambdaLR` keeps a rate other than 0, or inside a `SequentialLR` any rate, until its next step; xfail `test_a_function_that_had_not_run_out_gives_its_new_rate_at_once` |
+| [unseen changes (own)](bugs/an-own-schedulers-change-went-unseen.md) | A resume undoes a change to a script's own scheduler | wrong | new | **open**: Comparing its numbers refused plain restarts, and was undone; xfail `test_a_new_setting_of_a_scripts_own_scheduler_is_noticed` |
+| [unseen changes (sample)](bugs/accepted-items-kept-the-epochs-place.md) | Accepted items do not start the epoch again, so some count twice and some never | wrong | new | **open**: Starting the epoch again repeated batches under a standing accept, and was undone; xfail: one case of `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change` |
+| [an accepted mix replays an endless stream](bugs/accepted-data-replayed-an-endless-stream.md) | New shares of a mix make its endless streams repeat all their seeds | wrong | new | **partly**: `test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again`. Left: a launch on finite data in between; no test |
+| [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
+| [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: Not tried; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
-| [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **open**: Not tried; xfail `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` |
-| [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **open**: Not tried; no test |
-| [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **open**: Not tried; xfail `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
-| [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **open**: Not tried; xfail `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
-| [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **open**: Not tried; xfail `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret` |
-| [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: Not tried; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators`, which shows a part |
+| [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
+| [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
-| [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **open**: Not tried; xfail `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
-| [K32](bugs/a-cut-off-ring-gets-a-rival.md) | A healthy ring stops after 450 s without its store, until that is back | hang | known | **open**: Not tried; no test |
-| [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **open**: Not tried; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
+| [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
 | [K34](bugs/a-restart-waits-for-a-finished-job.md) | Without `ringsum run`, a death before the first ring, or a restart after the job's end, costs `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_death_before_the_first_ring_does_not_cost_join_timeout`, `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_killed_job_starts_again_soon_on_wholly_other_machines` |
-| [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, which shows a part |
-| [K37](bugs/a-death-between-two-jobs-gets-no-restart.md) | `ringsum run` does not restart a worker that dies between a script's two jobs | hang | known | **open**: Not tried; xfail `test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted` |
+| [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **partly**: `test_a_spare_replaces_a_host_whose_worker_stays_frozen`. Left: a restart that hangs before it joins; xfail `test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins` |
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
-| [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **open**: Two fixes each caused wrong results, and were undone; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
-| [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang`. Left: the iterator of `imap`; no test |
-| [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: Not tried; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, which shows a part |
-| [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **open**: Not tried; no test |
-| [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **open**: Not tried; xfail `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
-| [a late host with its own command undoes the result](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Hosts may no longer differ in their commands, with an upgrade step; no test |
-| [a host back during the export blocks the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | On two hosts, one that reboots during an export holds up the next launch | hang | caused by a fix | **partly**: `test_one_of_two_hosts_that_repeats_a_launch_gives_way_to_the_other`. Left: a launch whose `--min-hosts` is all its hosts; no test |
-| [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **open**: Not tried; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
-| [K39](waits-in-vain.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **open**: Not tried; no test |
-| [K40](../docs/pytorch.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **open**: Not tried; no test |
-| [K43](../docs/job.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **open**: Not tried; no test |
-| [K45](job-on-replicas.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **open**: Not tried; no test |
-| [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **open**: Not tried; xfail `test_reading_a_batch_adds_no_variable_to_the_environment`, which shows a part |
+| [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them`. Left: the program still ignores a SIGTERM that Python does not send; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
+| [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`. Left: `imap` with a `chunksize`; xfail: that test's second case |
+| [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart` |
+| [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: after two such rounds; xfail: that test's case 2 |
+| [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: Designs were weighed, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
+| [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
+| [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
+| [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream` (no test), and a job's only worker; xfail `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
+| [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`. Left: the integrations add some once, after `join`; no test |
 | [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
-| [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
-| [one etcd members certificate stops workers](bugs/one-etcd-members-certificate-stops-workers.md) | An expired certificate on one member of etcd fails the `join` of each worker that dials it first, though the other members are healthy | crash | known | **open**: Not tried; xfail `test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired` |
-| [a drain fails the next stage](bugs/a-drain-fails-the-next-stage.md) | A restart in one `Job` makes the script's next refuse its new folder | crash | new | **partly**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one`. Left: a restart between two jobs. Trusting a folder beside it hid a missing mount, and was undone; no test |
-| by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
-| [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
+| [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
-| a quantized state | A quantized tensor in an object's state ends the worker with a segmentation fault | crash | new | **open**: Not tried; no test |
-| a late worker fails its final load | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **open**: Not tried; no test |
-| [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
-| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
-| [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
-| [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: Not tried; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
-| [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: Not tried; no test |
-| [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **open**: Not tried; xfail `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_as_soon_as_one_member`, which shows a part |
-| [K53](../docs/conservation.md) | A large spike sends 18 times the bytes for up to four steps, and random pruning 1.6 times | promise | known | **open**: Not tried; no test |
-| [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again; no test |
-| [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **open**: Not tried; no test |
-| [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **open**: Not tried; no test |
+| [a late worker fails its final load](bugs/a-late-worker-failed-its-last-load.md) | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **partly**: `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`. Left, by reading: a sharded replica still reads; no test |
+| [a restart in a second stage differs](bugs/workers-disagreed-on-first-tensors.md) | A restart in a second `Job` differs if an object names constants | crash | caused by a fix | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: an object that keeps assigning the constant with which the stage began; xfail `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` |
+| [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
+| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test |
+| [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
+| [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
+| [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: It did not recur in two runs of all labs. No fix was tried; no test |
+| [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. Left: the pair, and the overlapped backward pass. Not tried; no test |
+| [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to four steps (16 under `join`), and random pruning 1.6 times | promise | known | **open**: A spike needs many bits. Pruning was not tried; xfail `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
+| [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again, since it takes 45 core-hours; no test |
+| [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; no test |
 | [K57](a-new-users-trials.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **open**: Only the bare error of `accept=None` was mended; no test |
-| [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **open**: Not tried; xfail `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
-| [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **open**: Not tried; no test |
-| [K101](testing-the-native-hook-and-carry.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: Not tried; no test |
-| [a dead spare stays listed](bugs/a-dead-spare-stays-listed.md) | `ringsum hosts` lists a spare that was killed for as long as the job is healthy | promise | known | **open**: Not tried; xfail `test_a_spare_that_was_killed_leaves_the_list` |
-| [a failure after a warning exits 138](bugs/a-failure-after-a-warning-exits-138.md) | If a `Job`'s worker dies within `--grace` after SIGUSR1, it is not restarted, and its agent exits with 138 while the job goes on | promise | known | **open**: Not tried; xfail `test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning` |
-| [a host with one failing worker is never replaced](bugs/a-host-with-one-failing-worker-is-never-replaced.md) | With `--per-host` above 1, no spare replaces a host on which only some workers have used up their restarts | promise | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing` |
-| [a drained host trains again](bugs/a-drained-host-trains-again.md) | A host that is drained while it is stalled wakes as a spare, and can train again | promise | known | **open**: Not tried; xfail `test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again` |
-| [a preempted host pauses the job for good](bugs/a-preempted-host-pauses-the-job-for-good.md) | If a host that the quorum needs gets SIGTERM and is killed before the save, the job pauses as if on an order, though it has a spare, and is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed` |
-| [a store that stalls at the warning costs the requeue](bugs/a-store-that-stalls-at-the-warning-costs-the-requeue.md) | If the store stalls for longer than `--lost-after` at Slurm's warning, the job saves, but is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning` |
-| [one hung worker costs the requeue](bugs/one-hung-worker-costs-the-requeue.md) | If one worker hangs at Slurm's warning, the job saves, but runs into its time limit and is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs` |
-| [orders cannot find a local job with its own name](bugs/orders-cannot-find-a-local-job-with-its-own-name.md) | Under `ringsum run -n`, `status`, `save` and `pause` cannot find a job that its script names with `job=`, even with `--job` | promise | known | **open**: Not tried; xfail `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret` |
-| [one array task requeues the whole sweep](bugs/one-array-task-requeues-the-whole-sweep.md) | Under `sbatch --array`, the last task's requeue in `job.sbatch` also cancels and requeues the other tasks | promise | known | **open**: Not tried; xfail `test_the_last_task_of_an_array_requeues_only_itself` |
-| [a healed link is held to an old rate](bugs/a-healed-link-is-held-to-an-old-rate.md) | A worker that was evicted for a slow link stays out for about ten minutes after it heals, if all links have become much slower meanwhile | promise | new | **open**: Not tried; xfail `a_link_is_cleared_once_it_is_as_fast_as_the_others_have_become` |
-| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **partly**: `test_a_script_can_print_into_a_pipe_while_it_saves`. Left: a scheduler that itself signals every process; no test |
+| [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test |
+| [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: No fix was built; xfail `test_an_object_that_all_items_share_is_read_only_a_few_times` |
+| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **partly**: `test_a_script_can_print_into_a_pipe_while_it_saves`. Left: a line printed in the instant between a scheduler's signals to `tee` and to the launcher; no test |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
-| [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
-| [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
-| [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **open**: No fix was built; xfail `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
-| a waiting agent is listed | `ringsum hosts` lists another launch's waiting agent as a spare | promise | caused by a fix | **open**: Not tried; no test |
-| [hosts with their own argument](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | Hosts can no longer have different commands: such an agent is refused, and the rest may train without it | promise | caused by a fix | **open**: Kept as the cost of telling launches apart, with an upgrade step; no test |
+| [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **open**: Traced, and no fix tried; xfail `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down[False]` |
+| [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: Not tried; the checks of promises list it, and `make test` has no test |
+| [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **open**: Designs were weighed; xfail `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release` |
+| [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
+| [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
-| [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **open**: Not tried; no test |
-| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **open**: Not tried; no test |
+| [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
+| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of two runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), and a few recoveries that pass their bound by less than the allowance |
 | [K62](on-separate-machines.md) | On 256 machines, two healthy workers in the slowest link's rack were evicted | lead/test | known | **open**: Not tried; no test |
 | [K63](on-separate-machines.md) | In a full-size flush, a healthy worker was once silent for over 3 s and was evicted | lead/test | known | **open**: Not tried; no test |
 | [K64](attacks-on-lockstep-and-shares.md) | A worker once died of SIGSEGV in `getenv` as its ring formed, under a checker's preloaded library | lead/test | known | **open**: Not tried; no test |
 | [K65](attacks-on-lockstep-and-shares.md) | Five of 77 jobs on replicas had a late large error, and two were not traced | lead/test | known | **open**: Not tried; no test |
 | [K66](attacks-on-the-cores-fixes.md) | 256 workers once took 29 s to recover after a heal, and five joiners and a ring of two once stood still for 58 s | lead/test | known | **open**: Not tried; no test |
-| [K67](bugs/reported-and-not-yet-reproduced.md) | With the store down, a dropped residual is listed late in `write_offs`, and once never was | lead/test | known | **open**: Not tried; no test |
 | [K68](bugs/reported-and-not-yet-reproduced.md) | Five failures from before the redesign were never reproduced, among them a joiner with no state for 120 s and a false `CallMismatch` | lead/test | known | **open**: Not tried; no test |
 | [K69](waits-in-vain.md) | The launcher once gave 75 for a script's own error, and a `Job` under agents once stalled for 120 s; each has a fix, but no log confirms its cause | lead/test | known | **open**: Not tried; no test |
 | [K70](promise-checks.md) | A mount that only seems to take writes might give a run that cannot save | lead/test | known | **open**: Not tried; no test |
-| [K71](promise-checks.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: Not tried; no test |
-| [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **open**: Not tried; no test |
+| [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: It is so. No fix was built; xfail `test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_way` |
 | [K73](what-is-still-inferred.md) | Discarded steps, interrupts, scalers and optimizers' widths are inferred, so an odd script may fool them | lead/test | known | **open**: Only a turn's passes are no longer guessed; no test |
-| [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: Not tried; no test |
+| [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: The test machine's kernel has no format of quota; no test |
 | [K75](machines-and-scale.md) | Two members that dial each other at once keep both connections | lead/test | known | **open**: Not tried; no test |
-| [K76](attacks-on-lockstep.md) | Ten old reproducers got no verdict after the redesign, and three that failed were not run again | lead/test | known | **open**: Not tried; no test |
+| [K76](attacks-on-lockstep.md) | Ten old reproducers got no verdict after the redesign, and three that failed were not run again | lead/test | known | **partly**: The eleven unported scripts [have tests](restored-fault-tests.md#old-reproducers). Left: the thirteen of that entry, which it does not name, were not run again |
 | [K77](promise-checks.md) | Over 50 promises have no check of their own, and conservation is unchecked across a resume or a write-off | lead/test | known | **open**: Not tried; no test |
 | [K78](a-million-schedules.md) | A tenth of the simulator's schedules pass because the job stops with a permitted refusal | lead/test | known | **open**: Not tried; no test |
 | [K79](flaky-tests.md) | A test of etcd's elections and restarts failed 3 of 60 times under load, and has not been counted since its fix | lead/test | known | **open**: Not tried; no test |
 | [K80](flaky-tests.md) | Three tests of silent runs each failed once, for no proven cause | lead/test | known | **open**: Not tried; no test |
-| [K81](flaky-tests.md) | Two tests of slow links and one of a joiner were mended only by inference | lead/test | known | **open**: Not tried; no test |
+| [K81](flaky-tests.md) | Two tests of slow links and one of a joiner were mended only by inference | lead/test | known | **partly**: The joiner's test failed again, and [its cause](bugs/an-offer-was-no-progress.md) is fixed: `test_the_wait_for_an_offer_leaves_the_first_chunk_a_whole_timeout`. Left: the two tests of slow links |
 | [K82](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once saw its late worker evicted as silent | lead/test | known | **open**: Not tried; no test |
-| [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **open**: Not tried; no test |
 | [K84](bugs/a-scalar-misses-parity-on-a-gpu.md) | On a GPU, one test of parity misses its tolerance, though no sum is wrong | lead/test | known | **open**: Not tried; xfail on a GPU, in `tests/pytorch/test_parity.py` |
-| [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **open**: Not tried; no test |
-| [K86](changed-tests-of-the-last-fixes.md) | After failing, the checker's bound on recovery came to allow the record's quickest faulted flush | lead/test | known | **open**: Not tried; no test |
-| [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **open**: Not tried; no test |
-| [K88](changed-tests-of-the-speed-work.md) | The check that nobody starves allows three skips for each worker, where it allowed two in all | lead/test | known | **open**: Not tried; no test |
-| [K89](changed-tests-of-the-speed-work.md) | A test of brief pauses and a third of the checks of sums now turn skipping off, and a test of probes was deleted | lead/test | known | **open**: Not tried; no test |
-| [K90](changed-tests-of-the-speed-work.md) | The recognizer's gate of 1% got fresh seeds after failing at 1.01% | lead/test | known | **open**: Not tried; no test |
-| [K91](changed-tests-of-the-speed-work.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **open**: Not tried; no test |
-| [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **open**: Not tried; no test |
-| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **open**: Not tried; no test |
-| [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not tried; no test |
-| [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **open**: Not tried; no test |
-| lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **open**: Not tried; no test |
-| an overflow is missed | By reading, a scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | lead/test | new | **open**: Not tried; no test |
-| [a replicas first copy hangs](bugs/zero-hung-with-tied-weights.md) | By reading, a replica hangs if its first process fails inside the first copy | lead/test | new | **open**: Not tried; no test |
+| [K88](changed-tests-of-the-speed-work.md) | The check that nobody starves allows three skips for each worker, where it allowed two in all | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): two skips in a row, in all labs. Left: a worker that stays slow, and the cap of 3%, which contradict other fault tests |
+| [K90](changed-tests-of-the-speed-work.md) | The recognizer's gate of 1% got fresh seeds after failing at 1.01% | lead/test | known | **partly**: The gate runs its first seeds, and the guide now says that it stands failed. Left: it has not been run again; no test |
+| [K91](changed-tests-of-the-speed-work.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): two excuses are gone. Left: the majority that restarts elsewhere, which is K29 |
+| [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): only a load that really was ignored may touch the state. Left: the refusing `join`, where the old rule was wrong |
+| [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
+| [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **open**: Not tried; no test |
+| a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
+| [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **fixed**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`, and, where nodes share Slurm's submit folder, `test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts` |
+| [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **fixed**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all` |
+| [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **fixed**: `lightning_shows_sigterm_to_every_workers_hooks`, `lightning_shows_sigterm_to_the_training_step_in_which_it_comes` |
+| [a late host runs both stages again](bugs/a-late-host-runs-both-stages-again.md) | After two unnamed launches have succeeded on two hosts, a late host runs both again alone, and can write over their results | loss | caused by a fix | **fixed**: `test_a_late_host_runs_neither_of_two_nameless_stages_again` |
 | a signal to all processes (pool) | SIGTERM to every process kills a pool inside a loader process, and the pause saves nothing | loss | caused by a fix | **fixed**: `test_a_signal_to_all_processes_spares_a_loaders_pool` |
 | [K2](bugs/a-fourth-launch-destroys-a-save.md) | The fourth launch that does not resume destroys the first one's save | loss | known | **fixed**: `test_all_the_files_that_other_runs_wrote_are_kept` |
 | [K4](bugs/sigterm-in-anothers-long-score-saves-nothing.md) | SIGTERM during another worker's long score saves nothing | loss | known | **fixed**: `test_sigterm_saves_though_another_workers_score_outlasts_the_wait_for_a_silent_ring` |
@@ -191,6 +151,26 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
 | [a healthy table is written off](bugs/a-healthy-table-is-written-off.md) | A healthy sparse table's residual is written off | loss | new | **fixed**: `a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual` |
 | [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
+| [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
+| [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
+| [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **fixed**: `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. No client can see two stores behind one URL, or a restored memory; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
+| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
+| [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **fixed**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`, `test_a_discard_holds_if_that_restart_dies_as_soon_as_it_has_contributed` |
+| [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **fixed**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`, `a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column` |
+| [an accepted rate is not the rate](bugs/an-accepted-rate-is-not-the-rate.md) | An accepted rate is scaled, after `start_from` or a change of scheduler | wrong | new | **fixed**: `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded` |
+| [unnamed jobs share a name](bugs/two-mpich-launches-sum-together.md) | Two jobs that are numbered by hand and have no name can mix, as `default` | wrong | new | **no bug**: Workers that are numbered by hand and given no name are documented to be of the job `default`, just as if they had all been given that name |
+| [cancelling gradients in lockstep](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | In lockstep, gradients that cancel between workers keep a large error, and get no more bits | wrong | new | **fixed**: `test_gradients_that_cancel_get_more_bits_in_lockstep` |
+| [a load that zeroes first](bugs/a-load-that-zeroes-first.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
+| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **fixed**: `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
+| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **fixed**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error` |
+| [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **fixed**: `test_a_rollback_to_the_older_of_two_checkpoints_of_a_step_loses_the_newer_run` |
+| a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **fixed**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end` ([account](bugs/a-kill-cuts-the-export.md)) |
+| [shared tensors (detached)](bugs/a-load-cut-off-a-view.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached, bare or as an array | wrong | caused by a fix | **fixed**: `test_a_shared_tensor_is_filled_however_its_object_gives_it` |
+| [swapped tensors](bugs/a-load-made-swapped-tensors-alike.md) | An object that swaps two tensors, and loads by copying, resumes with both alike | wrong | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
+| [a sample before a reads own loader](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample opens a file whose offset the forks of a `read`'s own `DataLoader` then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_nothing_that_a_streams_own_loader_would_inherit` |
+| [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **fixed**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`, `test_an_outage_from_the_launch_to_the_first_evaluation_costs_none_of_its_batches` |
+| [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **fixed**: `test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again` |
+| [an overflow is missed](bugs/a-scaler-missed-an-overflow.md) | A scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | wrong | new | **fixed**: `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step`, `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow` |
 | an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **fixed**: `test_an_evaluation_without_loaders_keeps_its_open_file_to_itself` |
 | a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` |
 | [K15](bugs/two-mpich-launches-sum-together.md) | Two launches by MPICH's `mpiexec` sum each other's gradients | wrong | known | **fixed**: `test_a_launch_by_mpich_needs_a_name` |
@@ -276,7 +256,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an evaluations sample opens the file before the fork](bugs/an-evaluation-scores-each-ranks-part.md) | Sampling an evaluation opens a file that all loader processes then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share` |
 | [a penalty under checkpointing adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice if `loss` calls `autograd.grad` | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
 | [dataclass output](bugs/summed-passes-were-compressed-again.md) | Under `fully_shard`, `weigh()` holds for one pass if the model returns a dataclass | wrong | new | **fixed**: `a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros` |
-| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: The fix was undone; no test |
 | [stages and a missing mount](bugs/a-drain-fails-the-next-stage.md) | A later stage whose mount is missing starts from nothing | wrong | caused by a fix | **fixed**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one` |
 | [a fused optimizer passes the guard](bugs/an-overflow-blocked-a-save.md) | A fused optimizer passes the guard against overflows, though its scaler found none | wrong | new | **fixed**: `test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow` |
 | [a later pass of no weight](bugs/a-weight-held-for-one-pass.md) | A later summed pass with weight 0 on all workers clears the earlier passes | wrong | new | **fixed**: It is refused: `test_a_later_pass_that_has_no_weight_anywhere_is_refused` |
@@ -291,13 +270,67 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [compare forms (gan)](bugs/compare-reads-the-progress-bar.md) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
 | [a drill passes a dataclass](bugs/a-drill-passes-a-tensor-that-differs.md) | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **fixed**: `test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found` |
 | [accelerate no grad generator loses the place](bugs/a-generator-without-gradients-lost-accelerates-place.md) | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **fixed**: `accelerate_keeps_the_place_of_batches_that_are_read_without_gradients` |
+| [a discard is lost if its callers are skipped](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | A discarded step comes back if a leaver or a joiner goes on while the others still judge it | wrong | new | **fixed**: `test_a_leaver_does_not_flush_a_step_that_the_others_have_yet_to_judge`, `test_a_restart_does_not_go_on_alone_from_a_step_that_is_yet_to_be_judged`, `test_a_discard_holds_for_a_late_worker_that_relays_a_newcomers_gradient` |
+| [bursts with stale above](bugs/bursts-of-a-few-large-steps.md) | Under the wrappers' tuning, recurring bursts give small steps more error than in 0.2.0 | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them` |
+| [a signal cuts a join scripts export](bugs/a-signal-cuts-a-join-scripts-export.md) | SIGTERM to one host cuts off what its script does after closing its ring, and the job succeeds | wrong | new | **fixed**: `test_a_job_of_join_does_not_succeed_if_a_signal_cuts_off_what_follows_its_ring` |
+| [status shows another ring](bugs/status-shows-another-ring.md) | `status --job` shows a script's second ring in place of the one that was named | wrong | caused by a fix | **fixed**: `test_another_ring_stands_in_for_the_launchers_name_only_if_none_has_that` |
+| [a signalled run exits 0](bugs/a-signalled-run-exits-0.md) | A script whose own handler skips its second `Job` after SIGTERM counts as a success | wrong | caused by a fix | **fixed**: `test_scripts_that_quit_with_code_0_on_a_signal_after_a_job_are_requeued` |
+| [lightning resume undoes a curriculums step](bugs/lightnings-resume-undid-a-curriculums-step.md) | Lightning's resume undid a curriculum's step | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ACurriculum` |
+| [lightning reads ahead of a streams own place](bugs/lightning-read-ahead-of-a-streams-own-place.md) | Lightning read ahead of a stream's own place | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStreamWithItsOwnPlace` |
+| [lightning resume overwrites a samplers own place](bugs/lightnings-resume-overwrote-a-samplers-own-place.md) | Lightning's resume overwrote a sampler's own place | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASamplerWithACursor` |
+| [lightning resume skips an epoch of lhotses](bugs/lightnings-resume-skipped-an-epoch-of-lhotses.md) | Lightning's resume skipped an epoch of lhotse's sampler | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASamplerThatIsLoadedAtItsEnd` |
+| [lightning resume caps later epochs at its own](bugs/lightnings-resume-capped-later-epochs.md) | Lightning's resume cut later epochs to its own epoch's length | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `EpochsOfUnequalLength` |
+| [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists` |
+| [lightning sanity check loses the place](bugs/lightnings-sanity-check-lost-the-place.md) | Counting steps in Lightning's sanity check lost the place | wrong | new | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASanityCheckThatCountsSteps` |
+| [trainer pause misplaces epochs of unequal length](bugs/trainer-misplaced-epochs-of-unequal-length.md) | Trainer resumed at another batch after a shorter epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers shrinking` |
+| [accelerate stateful loader resumes in another order](bugs/a-stateful-loader-resumed-in-another-order.md) | Accelerate's stateful loader resumed its first epoch in another order | wrong | new | **fixed**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stateful_loader_with_processes` |
+| [lightning skips twice at another size](bugs/lightning-skipped-twice-at-another-size.md) | On another number of workers, Lightning skips twice in a sampler that keeps its own place | wrong | caused by a fix | **fixed**: `test_lightning_leaves_a_samplers_own_place_alone_on_fewer_workers` |
+| [unseen changes (hidden)](bugs/an-accepted-order-hid-other-items.md) | An accepted size of batch lets a job resume on other items | wrong | new | **fixed**: `test_an_accepted_size_of_batch_hides_no_other_items` |
+| [a restart forgets that a source was readable](bugs/a-resume-forgot-what-was-readable.md) | After a restart of all, an outage drops good shards of a mix | wrong | new | **fixed**: `test_a_resume_that_begins_in_an_outage_of_one_source_costs_none_of_its_shards` |
+| [a drill passes an undeclared best](bugs/a-drill-passed-an-undeclared-best.md) | A drill passes undeclared state that only decides a save | wrong | new | **fixed**: `test_an_undeclared_best_score_that_only_decides_a_save_is_found` |
+| [a restart and an outage give a false best](bugs/a-resume-forgot-what-was-readable.md) | After a restart of all, an outage drops shards of an evaluation | wrong | new | **fixed**: `test_a_resume_outlasts_an_outage_of_an_evaluation_that_it_could_not_sample` |
+| [a resume cuts an object off from the models parameters](bugs/a-load-cut-an-object-off-from-the-model.md) | An object whose state has the model's parameters gets copies of them at a resume | wrong | new | **fixed**: `test_an_object_whose_state_has_the_models_parameters_keeps_the_very_same` |
+| [grown shards](bugs/a-growing-dataset-is-an-epoch-late.md) | Shards of a script's own class count twice or never if a task adds some | wrong | caused by a fix | **fixed**: `test_shards_that_cannot_be_compared_count_once_though_a_task_adds_some` |
+| [the sample leaves half a cache](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample is killed while it fills a cache | wrong | caused by a fix | **fixed**: its cause was undone; no test |
+| [lambda follows on any accept](bugs/other-schedulers-kept-the-old-rate.md) | Any accepted change moves the rate of a `LambdaLR` that reads other state | wrong | caused by a fix | **fixed**: its cause was undone but for a rate of 0; no test |
+| [a standing accept restarts each epoch](bugs/accepted-items-kept-the-epochs-place.md) | With `RINGSUM_ACCEPT=data.sample` left set, items that differ by launch start the epoch again at each resume | wrong | caused by a fix | **fixed**: its cause was undone; no test |
+| [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **fixed**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written` |
+| [an unclosed ring lets a restart in](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart enters a script's second job if the first ring was never closed | wrong | new | **fixed**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written` |
+| [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **fixed**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left` |
+| [by hand (hook)](bugs/an-addition-between-passes-was-not-averaged.md) | Under the hook, such an addition to a few values stays on its own rank, in silence | wrong | caused by a fix | **fixed**: `an_addition_to_one_value_between_passes_is_averaged` |
+| [a resume counts a spare batch](bugs/a-resume-counted-a-spare-batch.md) | A script that reads one batch ahead counts a spare batch if it resumes at a short step | wrong | new | **fixed**: `test_a_script_that_reads_one_batch_ahead_can_resume_at_a_short_step` |
+| [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
+| [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
+| [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **fixed**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. On loopback it asks for no password |
+| [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
+| [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
+| [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
+| [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **fixed**: `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
+| [K32](bugs/a-cut-off-ring-gets-a-rival.md) | A healthy ring stops after 450 s without its store, until that is back | hang | known | **no bug**: The lease is what keeps a cut-off run from stepping beside its successor. The guarantees state it, and the brief lets steps be delayed |
+| [K37](bugs/a-death-between-two-jobs-gets-no-restart.md) | `ringsum run` does not restart a worker that dies between a script's two jobs | hang | known | **fixed**: `test_a_worker_that_dies_between_them_comes_back_and_begins_the_second` |
+| [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **impossible**: [Such a restart looks like the next run's first worker](bugs/a-restart-after-the-end-waits-in-join.md). The error is right |
+| [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **fixed**: `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
+| [a late host with its own command undoes the result](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **fixed**: `test_the_hosts_of_a_named_launch_may_differ_in_their_commands_in_each_stage` |
+| [a host back during the export blocks the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | On two hosts, one that reboots during an export holds up the next launch | hang | caused by a fix | **fixed**: `test_a_host_that_reboots_during_the_export_ends_with_its_launch_and_enters_the_next` |
+| [a replicas first copy hangs](bugs/a-failed-first-copy-hung-a-replica.md) | A replica hangs if its first process fails inside the first copy | hang | new | **fixed**: `a_failure_inside_the_first_copy_ends_all_and_is_named` |
 | [a finished job waits for a lost host](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A finished job that needs all its hosts waits for one that was lost just after its `Job` | hang | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
 | [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
 | [an s3 folder hangs loaders that use obstore](bugs/an-s3-folder-hangs-loaders.md) | An S3 folder hangs loader processes that use obstore | hang | known | **fixed**: `test_a_process_that_is_forked_after_a_save_can_use_obstore` |
-| [full links](bugs/long-turns-are-not-widened.md) | On full links, a healthy worker is evicted, and a crowd does not return | hang | caused by a fix | **fixed**: Two fixes were undone: `test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_seat` |
+| [full links](bugs/long-turns-are-not-widened.md) | On full links, a healthy worker is evicted, and a crowd does not return, since [a sparse table passed for a rise](bugs/a-sparse-table-passed-for-a-rise.md) | hang | caused by a fix | **fixed**: `a_sparse_tables_first_steps_are_no_rise`, `test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_seat` |
 | [lightning loaders decoder ignores terminate](bugs/lightnings-sigterm-saved-half-an-update.md) | A decoder that Lightning's loader process starts ignores SIGTERM | hang | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
+| [auto waited for good](bugs/auto-waited-for-good.md) | A small ring under `auto` waits `step_timeout` for a stalled script, if that is under ten times its wait | hang | new | **fixed**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout` |
+| [a hang in one job blocks the next](bugs/a-hang-in-one-job-blocks-the-next.md) | A worker that hangs in a script's first `Job` keeps the second from starting, until the others have used up their restarts | hang | new | **fixed**: `test_a_worker_that_hangs_in_one_job_is_restarted_for_the_next` |
+| [the s3 helper holds up a drain](bugs/the-s3-helper-holds-up-a-drain.md) | A drain waits for the whole grace, if the script had a record in an object store and a `DataLoader` | hang | caused by a fix | **fixed**: `test_a_helper_whose_pipe_an_orphaned_loader_holds_does_not_hold_the_launcher` |
+| [a signal hangs an agent for ever](bugs/a-signal-hangs-an-agent.md) | On a busy host, a signalled agent can hang, and never signal its workers | hang | new | **fixed**: `test_a_launchers_wait_ends_though_a_signals_handler_has_outlasted_it` |
+| [K39](bugs/two-close-pauses-count-as-one.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **impossible**: if the worker sends nothing between them. Measured, a gap of 3 ms suffices. The first case, on a loaded machine, was not traced |
+| [K45](bugs/a-broken-gloo-link-ended-the-job.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **fixed**: `test_a_connection_that_breaks_in_an_update_is_not_the_scripts_fault`, `test_a_sharded_resume_of_a_whole_jobs_adafactor_is_refused_by_name` |
+| [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **fixed**: `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
+| [one etcd members certificate stops workers](bugs/one-etcd-members-certificate-stops-workers.md) | An expired certificate on one member of etcd fails the `join` of each worker that dials it first, though the other members are healthy | crash | known | **fixed**: `test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired` |
+| [a drain fails the next stage](bugs/a-drain-fails-the-next-stage.md) | A restart in one `Job` makes the script's next refuse its new folder | crash | new | **fixed**: `test_a_worker_that_dies_between_them_comes_back_and_begins_the_second`. Where no launcher can tell it from a missing mount, it is refused, as documented |
+| [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **fixed**: `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
+| [a quantized state](bugs/a-quantized-state-crashed.md) | A quantized tensor in an object's state ends the worker with a segmentation fault | crash | new | **fixed**: `test_a_quantized_tensor_comes_back_with_its_scales` |
 | [a drain between two jobs](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain between a script's two `Job`s fails the run | crash | caused by a fix | **fixed**: The reproducer passes; no test |
 | [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-transformers-lhotse` |
 | [accelerate copy beside checkpoints stops every save](bugs/a-copy-beside-accelerates-checkpoints-ended-the-run.md) | A copy beside Accelerate's checkpoints fails the next save | crash | known | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint` |
@@ -334,6 +367,34 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
 | [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
 | [lightning cannot predict on its train dataloader](bugs/lightning-could-not-predict-on-its-training-loader.md) | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **fixed**: `lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit` |
+| [an interrupted take copy kills its worker](bugs/an-interrupted-take-copy-kills-its-worker.md) | After `take_copy()` has raised, the next `catch_up()` ends the worker | crash | new | **fixed**: `test_a_copy_that_was_asked_for_in_a_stopped_ring_comes_once_that_goes_on` |
+| [a restart fails a shells next job](bugs/a-restart-fails-a-shells-next-job.md) | After a restart in a shell's first `Job`, its second is refused for its new folder | crash | new | **fixed**: `test_a_restart_in_a_shells_first_command_lets_its_second_begin` |
+| [healthy workers are killed as left behind](bugs/healthy-workers-are-killed-as-left-behind.md) | Healthy workers are killed after another's shell has retried a script with two `Job`s | crash | caused by a fix | **fixed**: `test_a_worker_that_has_passed_a_job_twice_gets_no_other_killed` |
+| [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **fixed**: `test_a_command_that_always_differs_may_return_after_a_reboot_but_not_a_drain` |
+| [a score moves a tensor](bugs/a-score-changed-the-header.md) | A score that replaces an object's tensor by an equal one makes the workers' saves differ | crash | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
+| [a last stage is listed after stop](bugs/a-growing-dataset-is-an-epoch-late.md) | A job fails by listing its shards after a task has stopped it | crash | caused by a fix | **fixed**: `test_a_task_may_stop_the_job_and_leave_no_shards_to_list` |
+| [an own schedulers plain resume](bugs/an-own-schedulers-change-went-unseen.md) | A plain resume is refused if a script's own scheduler holds a number of its launch | crash | caused by a fix | **fixed**: its cause was undone; no test |
+| [a window of tensors bars a restart](bugs/workers-disagreed-on-first-tensors.md) | A restart's saves differ if an object's tensors move from key to key | crash | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
+| [a conjugate view bars a restart](bugs/a-conjugate-view-made-workers-differ.md) | A restart differs from the rest if an object's state has a conjugate view | crash | new | **fixed**: `test_a_conjugate_view_compares_as_the_copy_that_a_load_gives` |
+| [a replicas port is taken](bugs/a-replicas-port-is-taken.md) | A replica fails to start if a socket of another address has its port | crash | new | **fixed**: `test_no_socket_of_another_address_can_have_a_replicas_port` |
+| [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **fixed**: [by its neighbours' word](bugs/an-overloaded-member-is-evicted-with-the-silent.md); the script `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
+| [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **no bug**: A dead worker's file cannot tell whether its last step committed, so a possible loss is announced. The timer was mended before 0.2.0: `test_a_worker_that_is_on_its_way_back_is_not_written_off` |
+| [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **fixed**: `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
+| [a dead spare stays listed](bugs/a-dead-spare-stays-listed.md) | `ringsum hosts` lists a spare that was killed for as long as the job is healthy | promise | known | **fixed**: `test_a_spare_that_was_killed_leaves_the_list` |
+| [a failure after a warning exits 138](bugs/a-failure-after-a-warning-exits-138.md) | If a `Job`'s worker dies within `--grace` after SIGUSR1, it is not restarted, and its agent exits with 138 while the job goes on | promise | known | **fixed**: `test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning` |
+| [a host with one failing worker is never replaced](bugs/a-host-with-one-failing-worker-is-never-replaced.md) | With `--per-host` above 1, no spare replaces a host on which only some workers have used up their restarts | promise | known | **fixed**: `test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing` |
+| [a drained host trains again](bugs/a-drained-host-trains-again.md) | A host that is drained while it is stalled wakes as a spare, and can train again | promise | known | **fixed**: `test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again` |
+| [a preempted host pauses the job for good](bugs/a-preempted-host-pauses-the-job-for-good.md) | If a host that the quorum needs gets SIGTERM and is killed before the save, the job pauses as if on an order, though it has a spare, and is not requeued | promise | known | **fixed**: `test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed` |
+| [a store that stalls at the warning costs the requeue](bugs/a-store-that-stalls-at-the-warning-costs-the-requeue.md) | If the store stalls for longer than `--lost-after` at Slurm's warning, the job saves, but is not requeued | promise | known | **fixed**: `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning` |
+| [one hung worker costs the requeue](bugs/one-hung-worker-costs-the-requeue.md) | If one worker hangs at Slurm's warning, the job saves, but runs into its time limit and is not requeued | promise | known | **fixed**: `test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs` |
+| [orders cannot find a local job with its own name](bugs/orders-cannot-find-a-local-job-with-its-own-name.md) | Under `ringsum run -n`, `status`, `save` and `pause` cannot find a job that its script names with `job=`, even with `--job` | promise | known | **fixed**: `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret` |
+| [one array task requeues the whole sweep](bugs/one-array-task-requeues-the-whole-sweep.md) | Under `sbatch --array`, the last task's requeue in `job.sbatch` also cancels and requeues the other tasks | promise | known | **fixed**: `test_the_last_task_of_an_array_requeues_only_itself` |
+| [a healed link is held to an old rate](bugs/a-healed-link-is-held-to-an-old-rate.md) | A worker that was evicted for a slow link stays out for about ten minutes after it heals, if all links have become much slower meanwhile | promise | new | **fixed**: `a_link_is_cleared_once_it_is_as_fast_as_the_others_have_become` |
+| [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **fixed**: `test_items_with_no_steady_part_are_trained_on_and_resumed` |
+| [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **fixed**: `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
+| [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
+| a waiting agent is listed | `ringsum hosts` lists another launch's waiting agent as a spare | promise | caused by a fix | **fixed**: `test_an_agent_that_waits_for_its_own_launch_is_not_listed_as_a_spare` ([account](bugs/a-waiting-agent-is-listed.md)) |
+| [hosts with their own argument](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | Hosts can no longer have different commands: such an agent is refused, and the rest may train without it | promise | caused by a fix | **fixed**: `test_the_hosts_of_a_named_launch_may_differ_in_their_commands_in_each_stage`. Without `--launch` they are refused, since nothing tells them from two launches |
 | a hung decoder outlives its job | A hung loader process, or its decoder, outlives the job | promise | caused by a fix | **fixed**: `test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder` |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
 | [a job with another secret ends a live one](bugs/a-job-with-another-secret-ends-a-live-one.md) | A job with the same name and another secret ends a live one | promise | known | **fixed**: `test_a_later_generation_with_another_secret_leaves_a_live_run_alone` |
@@ -354,7 +415,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a pause at a stages end does not pause](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | `ringsum pause` at a `Job`'s end does not stop the script's next | promise | new | **fixed**: Mended with the signal's case, but not run; no test |
 | [sigterm closes a wrapped replicas output](bugs/sigterm-closes-a-wrapped-replicas-output.md) | SIGTERM closes the output of a replica behind a shell, which fails the save | promise | new | **fixed**: `test_a_replicas_script_can_print_while_it_saves_though_its_shell_has_died` |
 | [trainer ignores sigterm](bugs/trainers-pause-forgot-an-early-stop.md) | With `save_strategy="best"`, Trainer ignores SIGTERM | promise | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers plain save_strategy eval_strategy eval_steps` |
-| [a reset link changes a lockstep jobs bits](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | A reset link changes the bits of a widened job in lockstep | promise | caused by a fix | **fixed**: That part of the fix was undone, and the reproducer passes; no test |
+| [a reset link changes a lockstep jobs bits](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | A reset link changes the bits of a widened job in lockstep | promise | caused by a fix | **fixed**: `in_lockstep_an_attempt_whose_votes_nobody_has_counted_is_made_again` |
 | [accepted changes that were right are refused](bugs/a-longer-cosine-after-a-warm-up-stays-at-zero.md) | An accepted change to two schedulers that step together is refused | promise | caused by a fix | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
 | [skip batches with a slow reader](bugs/a-rollbacks-skip-misses-batches.md) | A slow reader makes a rollback's skip slow | promise | caused by a fix | **no bug**: It is the cost of skipping the right batches: now 51 s, for about 30 |
 | [a damaged entry blocks rollbacks](bugs/synced-copies-are-mixed.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
@@ -362,4 +423,23 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |
 | [lightning test ignores sigterm](bugs/lightnings-test-ignored-sigterm.md) | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **fixed**: `lightning_ends_a_test_after_the_batch_in_which_sigterm_comes` |
 | [a lost finisher fails the job](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A host that is lost just after its `Job` has ended fails the job | promise | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
+| [job share of values](bugs/exact-tensors-hid-a-widening.md) | A `Job` understates how much of its model is widened, and may not warn | promise | caused by a fix | **fixed**: `test_exact_tensors_do_not_hide_how_much_is_widened` |
+| [history counts refusals as steps](bugs/history-counted-refusals-as-steps.md) | `history` keeps fewer steps than it says if some rounds are refused | promise | new | **fixed**: `refusals_do_not_count_among_the_steps_that_were_asked_for` |
+| [a drain requeues onto its host](bugs/a-drain-requeues-onto-its-host.md) | A drain that leaves too few hosts asks for a requeue, which can put the drained host back to work | promise | new | **fixed**: `test_a_job_that_pauses_for_a_drain_is_not_requeued_onto_the_drained_host` |
+| [a local pause exits 143](bugs/a-local-pause-exits-143.md) | After SIGTERM has paused a `Job`, `run -n` exits with 143, where a fleet gives 75 | promise | new | **fixed**: `test_a_pause_on_sigterm_has_a_fleets_exit_code` |
+| [a drill overstates and writes the record](bugs/a-drill-overstates-and-writes-the-record.md) | A drill writes into the real record, and says that a script has passed whose second `Job` it never ran | promise | new | **fixed**: `test_a_drill_writes_nothing_into_the_record_that_the_environment_names` |
+| [a drain fails a join job](bugs/a-drain-fails-a-join-job.md) | A drain fails a job of `join`, if that host's script had closed any ring | promise | caused by a fix | **fixed**: `test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off` |
+| [an own handlers pause is lost at a stages end](bugs/an-own-handlers-pause-missed-the-next-job.md) | A pause that a script's own handler asks for at a job's end misses its next job | promise | new | **fixed**: `test_an_own_handlers_pause_in_a_jobs_last_step_pauses_the_scripts_next_job` |
+| [a lagging etcd member says unchanged](bugs/a-lagging-etcd-member-says-unchanged.md) | A lagging member of etcd tells an agent that its roster is unchanged | promise | new | **fixed**: `a_member_without_a_majority_does_not_say_that_a_key_is_unchanged` |
+| [a log ends in a gap](bugs/a-log-that-ends-in-a-gap-hid-its-checkpoints.md) | If a restored log ends in a gap, the launch names none of its whole checkpoints | promise | new | **fixed**: `test_nothing_that_operators_do_makes_a_launch_lose_a_file` |
+| [a forked lockstep worker exits 0 after a loss](bugs/a-forked-worker-exited-0-after-a-loss.md) | A forked worker that catches `WorkerLost` exits with 0 | promise | new | **fixed**: `test_a_forked_worker_that_swallows_a_loss_exits_with_75` |
+| [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
+| [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |
+| [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `make faults` |
+| [K86](changed-tests-of-the-last-fixes.md) | After failing, the checker's bound on recovery came to allow the record's quickest faulted flush | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). The old dates of steps were wrong, and are not restored |
+| [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md) |
+| [K89](changed-tests-of-the-speed-work.md) | A test of brief pauses and a third of the checks of sums now turn skipping off, and a test of probes was deleted | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `one_round_that_is_held_up_briefly_is_not_worth_a_probe` |
+| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns |
+| [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save_of_a_ring` |
+| lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **no bug**: [Batches by frames vary in size anyway](bugs/lengths-ignores-drop-last.md), and no sample is lost |
 | [a test of signals is flaky](bugs/a-test-of-signals-draws-too-few.md) | A test of signals sometimes draws too few | lead/test | new | **fixed**: The test was changed: `test_signals_and_forks_at_any_moment_break_no_promise` |

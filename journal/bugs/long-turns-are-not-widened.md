@@ -1,6 +1,6 @@
 # Tasks that take long turns are not widened
 
-An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
+**Fixed, but for a job's first swings.** An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
 
 **How it showed.** Two tasks, 16-fold apart and clipped, took turns of 25 steps. The smaller ended 1.2 to 1.7% above float32's loss. Length buckets that were sorted in pools of 60 steps lost 0.8 to 1.4%.
 
@@ -13,3 +13,4 @@ The flush after each fall then put the whole residual into one small step.
 
 **Tests.** `widening::after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error` and `test_tasks_that_take_long_turns_do_not_get_each_others_error`.
 `widening::a_lone_rise_of_any_length_leaves_nothing_wide` guards the bytes.
+`test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` is expected to fail, and short runs [still lose 0.4 to 0.6%](../checks-of-uneven-training.md).

@@ -132,6 +132,12 @@ def test_an_early_spike_leaves_nothing_for_a_checkpoints_flush(job):
     assert error_of(step, sums, "steady", ["odd"]) < 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early swings widen nothing")
+def test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps(job):
+    steps = train(job, job.found(WORKERS, SHAPES), 200, "long turns")[100:]
+    assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10
+
+
 def test_tasks_that_take_long_turns_do_not_get_each_others_error(job):
     steps = train(job, job.found(WORKERS, SHAPES), 400, "long turns")[200:]
     assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10

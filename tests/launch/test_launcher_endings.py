@@ -241,3 +241,27 @@ supervisor.close()
 
 def test_a_launchers_wait_ends_though_a_signals_handler_has_outlasted_it():
     assert subprocess.run([sys.executable, "-c", SLOW_HANDLER], timeout=60).returncode == 0
+
+
+WARNED_AS_IT_SPAWNS = """
+import os, signal, time, ringsum.tools.cli
+from ringsum.launch.supervisor import Supervisor
+
+def spawn(supervisor, command, *rest, spawn=Supervisor.spawn):
+    child = spawn(supervisor, command, *rest)
+    if command[0] == "sh":
+        while not os.path.exists("ready"):
+            time.sleep(0.01)
+        signal.raise_signal(signal.SIGUSR1)
+    return child
+
+Supervisor.spawn = spawn
+ringsum.tools.cli.main()
+"""
+
+
+def test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it(tmp_path):
+    script = "trap 'touch saved; exit' USR1; : > ready; for _ in $(seq 200); do sleep 0.1; done"
+    command = [sys.executable, "-c", WARNED_AS_IT_SPAWNS, "run", "-n1", "sh", "-c", script]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert (tmp_path / "saved").exists()

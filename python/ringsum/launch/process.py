@@ -36,6 +36,8 @@ class Process:
         self._supervisor = supervisor
         self._on_line = partial(output, name)
         self._child: Child | None = None
+        self._early_warnings: list[int] | None = None
+        """Those that come while a run is being started."""
 
     @property
     def running(self) -> bool:
@@ -56,8 +58,12 @@ class Process:
         if self.running:
             raise RuntimeError(f"{self.name} is already running")
         env = {**self.env, **(extra_env or {})}
+        self._early_warnings = warnings = list[int]()
         with self.on_its_host():
             self._child = self._supervisor.spawn(self.command, env, self._on_line)
+        self._early_warnings = None
+        for number in warnings:
+            self.warn(number)
         self.starts, self.started_at = self.starts + 1, time.monotonic()
 
     def kill(self) -> None:
@@ -81,6 +87,9 @@ class Process:
 
     def warn(self, number: int) -> bool:
         """Returns whether any of its processes handles that signal, and so has had it."""
+        if self._early_warnings is not None:
+            self._early_warnings.append(number)
+            return False
         return bool(self._child and self._child.warn(number))
 
     def handles(self, number: int) -> bool:

@@ -146,3 +146,17 @@ def test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_worke
         worker.report("joining")
     fleet.wait(60)
     assert [worker.told["WORLD_SIZE"] for worker in fleet.stepping] == ["2", "2"]
+
+
+def test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last(fleet):
+    drained, *others = fleet.start("abc")
+    for worker in fleet.stepping:
+        worker.report("finished")
+    drained.agent.leave()
+    for host in others:
+        host.agent.leave(signal.SIGTERM)
+        host.workers[0].exit(-signal.SIGTERM)
+    fleet.wait(20)
+    drained.workers[0].exit(143)
+    fleet.wait(60)
+    assert [fleet.result(), *(host.code for host in others)] == [75] * 3

@@ -381,6 +381,8 @@ class _Decision:
         stands_in = seat.stands_in or is_silent
         free = Seat(last_host=host, stands_in=stands_in, is_unfinished=is_unfinished)
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
+            if report.leaves and not (has_a_spare or self._has_enough()):
+                return seat  # The job may have to stop, and then this host's cause counts.
             roster.is_signalled |= is_silent
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
             has_cut_an_export = report.is_cut_short and at == 0

@@ -16,6 +16,8 @@ def failing(case, reason):
         "ACurriculum",
         "ACurriculumThatOnlyRingsumSaves",
         "ASamplerWithACursor",
+        "ASamplerThatSetEpochRewinds",
+        "ASetEpochOfTwoArguments",
         "ASamplerThatIsLoadedAtItsEnd",
         "AStreamWithItsOwnPlace",
         "EpochsOfUnequalLength",
@@ -56,6 +58,7 @@ def accelerate_resumes(case, folder):
         "a_stateful_loader_with_processes",
         "a_stateful_loader_that_shuffles",
         failing("two_like_stages", "the script may have left out the first stage by itself"),
+        failing("a_stage_that_is_lengthened_to_the_firsts", "it is taken for the first stage"),
         failing("a_zipped_loader", "only a loader whose epochs() is called keeps a place"),
         failing("a_prefetcher", "a batch counts once the loader has given it"),
     ],
@@ -68,7 +71,11 @@ def test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did(case, 
 
 @pytest.mark.parametrize(
     ("case", "warning"),
-    [("two_like_stages", "leave out the stages"), ("a_zipped_loader", "so it begins again")],
+    [
+        ("two_like_stages", "leave out the stages"),
+        ("two_stages", "is left out"),
+        ("a_zipped_loader", "so it begins again"),
+    ],
 )
 def test_accelerate_warns_of_a_place_that_it_cannot_find(case, warning, tmp_path):
     assert warning in accelerate_resumes(case, tmp_path).log

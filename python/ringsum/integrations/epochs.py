@@ -30,6 +30,10 @@ _LIKE_LOOPS = (
     "the checkpoint is from loop %d over loader.epochs(%d), and this launch's first such loop goes "
     "on from it. Have the script leave out the stages that it has finished"
 )
+_LEFT_OUT = (
+    "the loop over loader.epochs(%d) is left out, since the checkpoint is from a later one, over "
+    "epochs(%d). If you have lengthened that one, call loader.resume_at(its steps) before it"
+)
 _NO_PLACE = (
     "prepared loader %d was read in training outside its epochs(), so it begins again. To keep "
     "its place too, write: for epoch, _ in zip(first.epochs(n), second.epochs(n))"
@@ -192,6 +196,7 @@ class Epochs:
             return False
         total = self._loops[-1]
         if total != saved[-1] and self._loops == tuple(saved[: len(self._loops)]):
+            logger.warning(_LEFT_OUT, total, saved[-1])
             return True
         if total == saved[len(self._loops) - 1]:
             logger.warning(_LIKE_LOOPS, len(saved), total)

@@ -57,6 +57,8 @@ class Place:
         """The fit has stopped inside this epoch, and this launch has begun a batch."""
         self._old_turn: int | None = None
         self._is_resized = False
+        self._first_told = 0
+        """An epoch that began under DDP, or under 0.2.0, ends untold."""
         self._fresh: list[State] = []
         self._made = 0
         """So many loaders of this epoch."""
@@ -70,7 +72,9 @@ class Place:
         self._made += 1
         # Lightning keeps the loader's present length for all epochs, as it did the first one's.
         is_read_now = is_stream(loader) and not self._is_resuming
-        self._tell(teller, self._loop.epoch_progress.current.processed if is_read_now else 0)
+        epoch = self._loop.epoch_progress.current.processed if is_read_now else 0
+        if epoch or not _script_has(self._trainer, "on_train_epoch_start"):
+            self._tell(teller, epoch)
         data = Followed(loader, teller, is_put_off)
         return Proxy(loader, data.read, _followed=data)
 
@@ -85,6 +89,8 @@ class Place:
         """Before Lightning loads the state of its `loop`."""
         if old := old_place(saved):
             loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
+        elif "marks" not in saved:
+            self._first_told = loop["epoch_progress"]["current"]["started"]
         self._last_length = saved.get("length", math.inf)
         if (self._is_wanted is False and not old) or "combined_loader" in loop["state_dict"]:
             return
@@ -99,7 +105,8 @@ class Place:
         if counts.IS_2_4:
             counts.spare_repeats(loop, self._loop.epoch_loop)
         self._next_epoch = max(epochs["started"], epochs["processed"])
-        batches = counts.counted(loop, self._trainer.accumulate_grad_batches)
+        accumulation = saved.get("accumulation", self._trainer.accumulate_grad_batches)
+        batches = counts.counted(loop, accumulation)
         if batches is None:
             self._is_resuming = progress["is_last_batch"]
             counts.rewind(loop, progress["current"]["processed"])
@@ -121,7 +128,7 @@ class Place:
         logged = self._trainer._logger_connector._callback_metrics
         metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
         epoch = {"length": self._last_length, "is_cut_short": self._is_cut_short}
-        epoch |= {"turn": self._turn()}
+        epoch |= {"turn": self._turn(), "accumulation": self._trainer.accumulate_grad_batches}
         return {"marks": marks.gathered(own), "metrics": metrics} | epoch
 
     def start(self) -> None:
@@ -237,8 +244,9 @@ class Place:
         for data in self._followed():
             data.trained.clear()
             data.resumed.clear()
-            self._tell(data.teller, epoch)
         type(self._loop).on_advance_start(self._loop)
+        for data in self._followed() if epoch else ():  # The first pass has begun already.
+            self._tell(data.teller, epoch)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
             self._resume_inside_the_epoch()
 
@@ -255,14 +263,15 @@ class Place:
 
     def _tell(self, teller: Teller, epoch: int) -> None:
         """A script that makes its loaders anew has made them for this epoch."""
-        if not self._trainer.reload_dataloaders_every_n_epochs:
+        if epoch >= self._first_told and not self._trainer.reload_dataloaders_every_n_epochs:
             teller.tell(epoch)
 
     def _resume_inside_the_epoch(self) -> None:
         self._is_resuming, combined = False, self._loop._combined_loader
         for index, data in enumerate(self._followed()):
             mark = self._loaded[index] if index < len(self._loaded) else self._unchecked
-            data.teller.repeat(mark.told)
+            if not (self._is_optional and self._script_saves):  # That might wipe a loaded place.
+                data.teller.repeat(mark.told)
             length = fabric.utilities.data.sized_len(data.loader)
             if length and mark.batches > length and combined._mode == "max_size_cycle":
                 mark = mark.moved_to(mark.batches % length)

@@ -30,7 +30,8 @@ class Teller:
 
     def tell(self, epoch: int) -> None:
         """A number that the script gave before the fit shows only in the part's attribute."""
-        if not self.is_needless and order_of(self.part) in (None, self.number or 0, epoch - 1):
+        is_ours = order_of(self.part) in (None, self.number or 0, epoch - 1)
+        if is_ours and not self.is_needless and epoch != self.number:
             self._call(epoch)
 
     def repeat(self, number: int | None) -> None:
@@ -39,10 +40,18 @@ class Teller:
             self._call(number)
 
     def _call(self, number: int) -> None:
-        if hasattr(self.part, "set_epoch"):
+        if _takes_one_number(getattr(self.part, "set_epoch", None)):
             was_needless = self.is_needless
             self.part.set_epoch(number)
             self.number, self.is_needless = number, was_needless
+
+
+def _takes_one_number(method: Any) -> bool:
+    try:
+        inspect.signature(method).bind(0)
+    except (TypeError, ValueError):
+        return False
+    return True
 
 
 def _watch(kind: Any) -> None:

@@ -1,7 +1,7 @@
 """Resumes a loop from each of its checkpoints, with new objects, and expects the same batches."""
 
 import sys
-from itertools import chain, pairwise
+from itertools import chain, islice, pairwise
 
 import torch
 from accelerate.utils import DataLoaderConfiguration
@@ -27,6 +27,14 @@ def two_like_stages(*prepared):
 def two_stages_that_the_script_counts(loader, other, model):
     for total in (1, 2)[model.step > 3 :]:
         yield from (batch + 100 * total for _ in loader.epochs(total) for batch in loader)
+
+
+def a_stage_that_is_lengthened_to_the_firsts(loader, other, model):
+    is_resumed = model.step > 6
+    if not is_resumed:
+        yield from one_loop(loader, other, model)
+    for _ in islice(loader.epochs(2 if is_resumed else 1), 1):
+        yield from loader
 
 
 def two_loaders_with_zipped_epochs(loader, other, model):

@@ -99,6 +99,43 @@ class ASamplerWithACursor(SavingItsSource):
             self.cursor, self.loaded = state, "yes"
 
 
+class ASamplerThatSetEpochRewinds(SavingItsSource):
+    class Source:
+        def __init__(self):
+            self.order, self.rest = [0, 1, 2, 3], []
+
+        def set_epoch(self, epoch):
+            self.order = self.rest = [*self.order[1:], self.order[0]]
+
+        def __len__(self):
+            return 4
+
+        def __iter__(self):
+            while self.rest:
+                first, *self.rest = self.rest
+                yield [first]
+
+        def state_dict(self):
+            return self.order, self.rest
+
+        def load_state_dict(self, state):
+            self.order, self.rest = state
+
+    def on_train_epoch_start(self):
+        if not self.source.rest:  # Release 2.4 calls this inside an epoch too.
+            self.source.set_epoch(self.current_epoch)
+        assert self.source.order[0] == self.current_epoch + 1
+
+
+class ASetEpochOfTwoArguments(Script):
+    class Source:
+        def set_epoch(self, epoch, step):
+            pass
+
+        def __iter__(self):
+            return ([index] for index in range(4))
+
+
 class ASamplerThatIsLoadedAtItsEnd(SavingItsSource):
     """As lhotse's, it has no length, and its next `iter()` alone heeds a loaded place."""
 
@@ -265,6 +302,10 @@ def compare(kind):
         step = torch.load(checkpoint)["global_step"]
         rest = fit(kind, "again", checkpoint)
         assert rest == [each for each in whole if each[0] >= step], (step, rest, whole)
+        if kind is ASamplerThatSetEpochRewinds:
+            plain = {key: each for key, each in torch.load(checkpoint).items() if key != "ringsum"}
+            torch.save(plain, of_ddp := f"plain-{trial.rank()}.ckpt")
+            assert fit(kind, "again", of_ddp) == rest
 
 
 compare(globals()[sys.argv[1]])

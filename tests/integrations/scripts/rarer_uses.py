@@ -364,6 +364,22 @@ def lightning_keeps_the_number_that_the_script_gives_its_stream():
     assert seen == [0, 0, 1]
 
 
+def lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them():
+    class Noting(Module):
+        def training_step(self, batch):
+            runs[-1] += batch["index"].tolist()
+            return super().training_step(batch)
+
+    runs = []
+    for checkpoint, accumulation in (None, 1), ("out/step=1.ckpt", 2):
+        runs.append([])
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=1, save_top_k=-1)
+        data = torch.utils.data.DataLoader(swept.TRAINING, 4 // accumulation, shuffle=True)
+        trainer = new_trainer(callbacks=saver, accumulate_grad_batches=accumulation)
+        trainer.fit(Noting(), data, ckpt_path=checkpoint)
+    assert runs[1] == runs[0][4:]
+
+
 def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
     class Predicting(Module):
         def predict_step(self, batch):

@@ -1,6 +1,6 @@
 # A shell's second command entered the first job
 
-**Fixed.**
+**Fixed**, except outside `ringsum run` for a first command that ends without closing its ring. That looks like a crash, whose retry may have another flag. `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` is expected to fail.
 
 **Found by.** An independent check of a record of sums under faults.
 

@@ -1,6 +1,6 @@
 # An integration opens PyTorch's store to strangers
 
-**Fixed** for a job with no secret, and for one whose `MASTER_ADDR` is loopback. On several machines the store is as open as under DDP.
+**Fixed** for a job with no secret, and for one whose ranks all meet on one machine's loopback. On several machines the store is as open as under DDP.
 
 **Found by.** A check of the guards against the documents.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The digest was of the child's command line, and of the folder at `join`. Any repeated command was taken for a shell that had started over.
 
-**Fix.** The digest is of the script's arguments and the shell's `PWD`. A repeat forgets only that command and those after it. A command line that is new at each start, as with a date in it, still looks like the second job's own.
+**Fix.** The digest is of the script's arguments and the folder in which ringsum was imported. A repeat forgets only that command and those after it. A command line that is new at each start, as with a date in it, still looks like the second job's own.
 
 **Cost.** None.
 

@@ -62,18 +62,13 @@ def test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own(cre
     assert REFUSAL in str(ask(crew.start([2]), JOIN))
 
 
-def cd(monkeypatch, folder):
-    monkeypatch.chdir(folder)
-    monkeypatch.setenv("PWD", str(folder))
-
-
 def run_commands(crew, monkeypatch, *folders):
     """As a shell would, each in a folder of its own. The last is left running."""
     workers = []
     for folder in folders:
         ask(workers, "steps(1), ring.close()")
         (crew.folder / folder).mkdir(exist_ok=True)
-        cd(monkeypatch, crew.folder / folder)
+        monkeypatch.chdir(crew.folder / folder)
         workers = crew.launch(3, lockstep=False)
     return workers
 
@@ -94,14 +89,14 @@ def test_a_shells_finished_command_does_not_enter_a_later_ones_job(
 ):
     lose_the_last(workers := run_commands(crew, monkeypatch, *commands))
     tell(workers, "steps(10**6)")
-    cd(monkeypatch, crew.folder / restarts)
+    monkeypatch.chdir(crew.folder / restarts)
     assert (REFUSAL in str(ask(crew.start([2]), JOIN))) == is_refused
 
 
 def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkeypatch):
     ask(run_commands(crew, monkeypatch, "a"), "steps(1), ring.close()")
     restart = crew.start([2])
-    cd(monkeypatch, crew.folder)
+    monkeypatch.chdir(crew.folder)
     tell(crew.start([0, 1]), JOIN)
     assert REFUSAL in str(ask(restart, JOIN))
 
@@ -109,7 +104,7 @@ def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkey
 def test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job(crew, monkeypatch):
     def start(command, rank):
         (folder := crew.folder / f"{command}{rank}").mkdir(exist_ok=True)
-        cd(monkeypatch, folder)
+        monkeypatch.chdir(folder)
         return crew.start([rank])[0]
 
     ask(workers := [start("a", rank) for rank in range(3)], JOIN)
@@ -161,7 +156,7 @@ def train(fold):
         step = ring.allreduce({"w": numpy.full(1, fold, "f")})
         assert step.sums["w"][0] == fold * len(step.members), "the jobs have mixed"
         if (how, fold, rank) == ("leaves", 1, "2"):
-            return ring.leave()
+            return os.getenv("DROPS") or ring.leave()
         if how != "leaves" and (fold, rank) == (100, "2"):
             os._exit(9)
         if count == (40 if how == "leaves" else 1 if fold == 1 else -1):
@@ -233,3 +228,30 @@ def test_under_the_launcher_nor_does_the_same_command_with_other_variables(start
     line = "sh -c 'FOLD=1 {0} leaves && FOLD=100 {0} leaves'"
     launcher = start_shell(0, f"{sys.executable} -m ringsum run -n3 -- {line}")
     assert launcher.wait() == 0, launcher.stderr.read()
+
+
+@is_open("a-second-command-enters-the-first-job")
+def test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped(start_shell):
+    shells = [start_shell(rank, "DROPS=1 {0} leaves 1 && {0} leaves 100") for rank in range(3)]
+    assert shells[2].wait() == 0
+
+
+TRIALS = """
+import multiprocessing, sys, numpy, ringsum
+
+def trial(rank):
+    with ringsum.join({"w": (1,)}, sys.argv[1], rank=rank, workers=2, lockstep=True) as ring:
+        ring.allreduce({"w": numpy.ones(1, "f")})
+
+if __name__ == "__main__":
+    for _ in range(2):
+        (child := multiprocessing.get_context("spawn").Process(target=trial, args=[1])).start()
+        trial(0)
+        child.join()
+"""
+
+
+def test_a_script_may_spawn_a_new_rank_for_each_lockstep_job(crew):
+    (script := crew.folder / "trials.py").write_text(TRIALS)
+    env = os.environ | {"RINGSUM_SECRET": SECRET}
+    subprocess.run([sys.executable, script, crew.coordinator.url], env=env, check=True)

@@ -139,6 +139,16 @@ def test_the_integrations_store_admits_no_stranger_on_several_machines(lines_of)
     assert lines_of(IS_CALLED) == ["0"]
 
 
+@pytest.mark.parametrize(("here", "is_confined"), [("4", True), ("2", False)])
+def test_localhost_confines_only_a_job_whose_ranks_are_all_here(monkeypatch, here, is_confined):
+    from ringsum.torch.meeting import is_confined_to_loopback
+
+    env = {"RINGSUM_SECRET": "s" * 16, "MASTER_ADDR": "localhost", "MASTER_PORT": "29500"}
+    for key, value in (env | {"WORLD_SIZE": "4", "LOCAL_WORLD_SIZE": here}).items():
+        monkeypatch.setenv(key, value)
+    assert is_confined_to_loopback() == is_confined
+
+
 @needs_root
 def test_no_rank_takes_its_jobs_name_from_a_stranger(lines_of):
     assert "holds a different secret" in lines_of(IS_TOLD_A_NAME)[0]

@@ -36,7 +36,7 @@ pub struct Config {
     pub number: Option<i64>,
     /// A launcher has numbered this worker.
     pub has_launcher: bool,
-    /// A digest of the command that runs this worker's script.
+    /// A digest of the command that runs this worker's script. In lockstep, 0 fits any of its jobs.
     pub command: u32,
     pub host: String,
     pub rack: String,

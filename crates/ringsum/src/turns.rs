@@ -76,6 +76,10 @@ pub fn last_closed(config: &Config) -> Option<Closed> {
 /// Of the runs other than `current`.
 pub fn count(config: &Config, current: Option<u64>) -> Turn {
     let Some(kind) = kind(config).map(|kind| format!("{kind} ")) else { return Turn::default() };
+    if config.lockstep.is_some() && config.command == 0 {
+        let any = Runs { entered: u64::MAX, finished: 0 };
+        return Turn { of_shell: any, of_process: any, has_launcher: false };
+    }
     let shared = shared_file().and_then(|path| fs::read_to_string(path).ok());
     let own = LINES.lock();
     Turn {

@@ -18,6 +18,8 @@ DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
 """`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
 GENERATIONS = 10**12
 """A requeue counts for so many. A generation may be a Unix time, in seconds."""
+_FIRST_FOLDER = os.path.realpath("/proc/self/cwd")
+"""Unlike `getcwd`, that does not fail in a folder that has been removed."""
 
 # The variables that hold a rank and a size, innermost launcher first.
 _VARIABLES = (
@@ -163,10 +165,14 @@ def has_given_a_rank() -> bool:
     return bool(_launchers() or _get("RINGSUM_RANK")) or named is not None
 
 
-def command() -> int:
-    """A digest of what a shell ran, and where. The script may since have moved, or spawned us."""
-    words = sys.argv if multiprocessing.parent_process() else sys.orig_argv
-    return zlib.crc32(ascii((words, _get("PWD"))).encode())
+def command(*, lockstep: bool) -> int:
+    """A digest of what a shell ran, and where. The script may since have moved, or spawned us.
+
+    It is 0 for a lockstep rank that the script has spawned, perhaps for this job alone.
+    """
+    is_spawned = multiprocessing.parent_process() is not None
+    words = sys.argv if is_spawned else sys.orig_argv
+    return 0 if is_spawned and lockstep else zlib.crc32(ascii((words, _FIRST_FOLDER)).encode())
 
 
 def is_restart() -> bool:

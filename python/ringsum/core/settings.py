@@ -152,7 +152,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         name=place.name or required("name", str),
         rank=place.rank,
         has_launcher="rank" in said or launchers.has_given_a_rank(),
-        command=launchers.command(),
+        command=launchers.command(lockstep=lockstep),
         workers=workers,
         host=setting("host", str, socket.gethostname()),
         rack=setting("rack", str, ""),

@@ -19,8 +19,8 @@ from ringsum.core.settings import resolve
 def is_confined_to_loopback() -> bool:
     """Whether all ranks must be on this machine."""
     is_weak = len(os.environ.get("RINGSUM_SECRET", "")) < _core.SHORTEST_SECRET
-    meets_here = "MASTER_PORT" in os.environ and is_loopback(os.environ.get("MASTER_ADDR", ""))
-    return is_weak or meets_here
+    are_all_here = os.environ.get("LOCAL_WORLD_SIZE", "1") == os.environ.get("WORLD_SIZE")
+    return is_weak or (are_all_here and is_loopback(os.environ.get("MASTER_ADDR", "")))
 
 
 def store_on_loopback(port: int, rank: int, size: int, timeout: timedelta | None) -> TCPStore:

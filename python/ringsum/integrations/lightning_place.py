@@ -201,6 +201,8 @@ class Place:
 
     def _turn(self) -> int:
         """The samples in one batch of all workers, if the order does not depend on that. Else 0."""
+        if isinstance(self._trainer.limit_train_batches, int):  # Its epochs go by batches.
+            return 0
         loaders = [each.loader for each in self._followed() if each.passes.is_indexed]
         if (
             len(self._followed()) == len(loaders) == 1

@@ -380,6 +380,16 @@ def lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them():
     assert runs[1] == runs[0][4:]
 
 
+def lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size():
+    for checkpoint, size in (None, 2), ("out/step=2.ckpt", 1):
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        trainer = new_trainer(callbacks=saver, limit_train_batches=3)
+        trainer.fit(
+            Module().eval(), torch.utils.data.DataLoader(swept.TRAINING, size), ckpt_path=checkpoint
+        )
+        assert trainer.global_step == 3
+
+
 def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
     class Predicting(Module):
         def predict_step(self, batch):

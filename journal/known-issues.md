@@ -16,6 +16,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Keeping such files filled the disk of a script that does resume, and was undone; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
+| [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
 | [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
@@ -44,7 +45,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **partly**: `bursts_that_keep_coming_spoil_no_step_between_them`. Left: bursts of about 1,000 times or more. 28 of 196 patterns fail, against 150 in 0.2.0, but four of them passed there; xfail `test_under_join_huge_bursts_spoil_no_step_between_them` |
 | [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **partly**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`. Left, aloud: where rank 0 may not restart. Starting it anyway lost checkpoints, and was undone; xfail `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers`. Left: a script that makes a process group of all ranks waits in the rerun; xfail `test_a_rerun_has_every_rank_that_a_process_group_would_wait_for` |
-| [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or the script's own `on_train_epoch_end`, only `resume_in_epoch=True` does so, and the default warns. That hook would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
+| [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
 | [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
 | [accelerate resume restarts a zipped loader](bugs/accelerates-resume-restarts-a-zipped-loader.md) | Accelerate's resume restarts a second loader that is zipped with the first | wrong | new | **open**: It now warns, and zipping both loaders' `epochs()` is exact; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_zipped_loader` |
@@ -56,8 +57,17 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an accepted mix replays an endless stream](bugs/accepted-data-replayed-an-endless-stream.md) | New shares of a mix make its endless streams repeat all their seeds | wrong | new | **partly**: `test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again`. Left: a launch on finite data in between; no test |
 | [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: Not tried; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
+| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`. Left: a job's first swings. Runs of 1,000 steps lose 0.4%; xfail `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` |
+| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a job's first swings. Runs of 1,000 steps lose 0.4 to 0.6%; xfail `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` |
+| [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns, and has no test |
+| [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: a script that moves to a new folder before it imports ringsum; no test |
+| [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **partly**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left`. Left: outside `ringsum run`, a first command that never closes its ring; xfail `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` |
+| [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **open**: The leavers' rule was not extended, since a `Job` skips in such rounds; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
+| [heirs replay a step with no member](bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **open**: Designs were weighed, and none was built; no test |
+| [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
+| [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
 | [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
@@ -98,6 +108,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **open**: Designs were weighed; xfail `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release` |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
+| [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of two runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), and a few recoveries that pass their bound by less than the allowance |
@@ -161,8 +172,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [unnamed jobs share a name](bugs/two-mpich-launches-sum-together.md) | Two jobs that are numbered by hand and have no name can mix, as `default` | wrong | new | **no bug**: Workers that are numbered by hand and given no name are documented to be of the job `default`, just as if they had all been given that name |
 | [cancelling gradients in lockstep](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | In lockstep, gradients that cancel between workers keep a large error, and get no more bits | wrong | new | **fixed**: `test_gradients_that_cancel_get_more_bits_in_lockstep` |
 | [a load that zeroes first](bugs/a-load-that-zeroes-first.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
-| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **fixed**: `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
-| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **fixed**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error` |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **fixed**: `test_a_rollback_to_the_older_of_two_checkpoints_of_a_step_loses_the_newer_run` |
 | a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **fixed**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end` ([account](bugs/a-kill-cuts-the-export.md)) |
 | [shared tensors (detached)](bugs/a-load-cut-off-a-view.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached, bare or as an array | wrong | caused by a fix | **fixed**: `test_a_shared_tensor_is_filled_however_its_object_gives_it` |
@@ -280,7 +289,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning resume overwrites a samplers own place](bugs/lightnings-resume-overwrote-a-samplers-own-place.md) | Lightning's resume overwrote a sampler's own place | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASamplerWithACursor` |
 | [lightning resume skips an epoch of lhotses](bugs/lightnings-resume-skipped-an-epoch-of-lhotses.md) | Lightning's resume skipped an epoch of lhotse's sampler | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASamplerThatIsLoadedAtItsEnd` |
 | [lightning resume caps later epochs at its own](bugs/lightnings-resume-capped-later-epochs.md) | Lightning's resume cut later epochs to its own epoch's length | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `EpochsOfUnequalLength` |
-| [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists` |
 | [lightning sanity check loses the place](bugs/lightnings-sanity-check-lost-the-place.md) | Counting steps in Lightning's sanity check lost the place | wrong | new | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASanityCheckThatCountsSteps` |
 | [trainer pause misplaces epochs of unequal length](bugs/trainer-misplaced-epochs-of-unequal-length.md) | Trainer resumed at another batch after a shorter epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers shrinking` |
 | [accelerate stateful loader resumes in another order](bugs/a-stateful-loader-resumed-in-another-order.md) | Accelerate's stateful loader resumed its first epoch in another order | wrong | new | **fixed**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stateful_loader_with_processes` |
@@ -294,14 +302,16 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the sample leaves half a cache](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample is killed while it fills a cache | wrong | caused by a fix | **fixed**: its cause was undone; no test |
 | [lambda follows on any accept](bugs/other-schedulers-kept-the-old-rate.md) | Any accepted change moves the rate of a `LambdaLR` that reads other state | wrong | caused by a fix | **fixed**: its cause was undone but for a rate of 0; no test |
 | [a standing accept restarts each epoch](bugs/accepted-items-kept-the-epochs-place.md) | With `RINGSUM_ACCEPT=data.sample` left set, items that differ by launch start the epoch again at each resume | wrong | caused by a fix | **fixed**: its cause was undone; no test |
-| [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **fixed**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written` |
 | [an unclosed ring lets a restart in](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart enters a script's second job if the first ring was never closed | wrong | new | **fixed**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written` |
-| [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **fixed**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left` |
 | [by hand (hook)](bugs/an-addition-between-passes-was-not-averaged.md) | Under the hook, such an addition to a few values stays on its own rank, in silence | wrong | caused by a fix | **fixed**: `an_addition_to_one_value_between_passes_is_averaged` |
 | [a resume counts a spare batch](bugs/a-resume-counted-a-spare-batch.md) | A script that reads one batch ahead counts a spare batch if it resumes at a short step | wrong | new | **fixed**: `test_a_script_that_reads_one_batch_ahead_can_resume_at_a_short_step` |
+| [leavers still run the steps away](bugs/steps-with-no-member-run-away.md) | Leavers and a worker that was late once commit thousands of steps with no member | wrong | new | **fixed**: `test_leavers_make_no_step_while_the_only_other_script_is_late` |
+| [lightning set epoch wipes a loaded place](bugs/lightnings-set-epoch-wiped-a-loaded-place.md) | Under Lightning, ringsum's `set_epoch` wiped a place that the script had loaded | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASamplerThatSetEpochRewinds` |
+| [lightning more accumulation repeats steps](bugs/more-accumulation-repeated-lightnings-steps.md) | Lightning repeated steps after a resume with more accumulation | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them` |
+| [lightning reopened epoch skips its start hook](bugs/a-reopened-epoch-skipped-its-start.md) | After a stop, Lightning's resume runs no `on_train_epoch_start` | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_runs_an_epochs_start_after_a_stop` |
+| [a stale pwd mixes two folders](bugs/a-stale-pwd-mixes-two-folders.md) | One command in two folders was taken for one job | wrong | caused by a fix | **fixed**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
-| [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **fixed**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. On loopback it asks for no password |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
 | [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
 | [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
@@ -324,6 +334,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a hang in one job blocks the next](bugs/a-hang-in-one-job-blocks-the-next.md) | A worker that hangs in a script's first `Job` keeps the second from starting, until the others have used up their restarts | hang | new | **fixed**: `test_a_worker_that_hangs_in_one_job_is_restarted_for_the_next` |
 | [the s3 helper holds up a drain](bugs/the-s3-helper-holds-up-a-drain.md) | A drain waits for the whole grace, if the script had a record in an object store and a `DataLoader` | hang | caused by a fix | **fixed**: `test_a_helper_whose_pipe_an_orphaned_loader_holds_does_not_hold_the_launcher` |
 | [a signal hangs an agent for ever](bugs/a-signal-hangs-an-agent.md) | On a busy host, a signalled agent can hang, and never signal its workers | hang | new | **fixed**: `test_a_launchers_wait_ends_though_a_signals_handler_has_outlasted_it` |
+| [staggered leavers keep their heirs out](bugs/a-cut-off-leaver-ends-the-job.md) | The first of two last leavers admits no returning worker | hang | caused by a fix | **fixed**: The trial passes. The staggered case of `test_the_last_members_stay_until_those_that_they_went_on_without_are_back` passed before too |
+| [a drain costs the warnings requeue](bugs/a-drain-costs-the-warnings-requeue.md) | A time limit during a slow drain past a `Job` is not requeued | hang | caused by a fix | **fixed**: `test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last` |
+| [master is localhost on its own host](bugs/master-is-localhost-on-its-own-host.md) | Ranks never met if only rank 0's host called itself localhost | hang | caused by a fix | **fixed**: `test_localhost_confines_only_a_job_whose_ranks_are_all_here` |
 | [K39](bugs/two-close-pauses-count-as-one.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **impossible**: if the worker sends nothing between them. Measured, a gap of 3 ms suffices. The first case, on a loaded machine, was not traced |
 | [K45](bugs/a-broken-gloo-link-ended-the-job.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **fixed**: `test_a_connection_that_breaks_in_an_update_is_not_the_scripts_fault`, `test_a_sharded_resume_of_a_whole_jobs_adafactor_is_refused_by_name` |
 | [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **fixed**: `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
@@ -377,6 +390,10 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a window of tensors bars a restart](bugs/workers-disagreed-on-first-tensors.md) | A restart's saves differ if an object's tensors move from key to key | crash | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
 | [a conjugate view bars a restart](bugs/a-conjugate-view-made-workers-differ.md) | A restart differs from the rest if an object's state has a conjugate view | crash | new | **fixed**: `test_a_conjugate_view_compares_as_the_copy_that_a_load_gives` |
 | [a replicas port is taken](bugs/a-replicas-port-is-taken.md) | A replica fails to start if a socket of another address has its port | crash | new | **fixed**: `test_no_socket_of_another_address_can_have_a_replicas_port` |
+| [lightning calls a set epoch of two arguments](bugs/lightning-called-a-set-epoch-of-two-arguments.md) | Under Lightning, ringsum called a `set_epoch` of two arguments with one | crash | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASetEpochOfTwoArguments` |
+| [lightning new step size overruns a limited epoch](bugs/a-new-step-size-overran-a-limited-epoch.md) | With another batch size, Lightning's resume overruns `limit_train_batches` | crash | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size` |
+| [lockstep trials with fresh processes](bugs/lockstep-trials-with-fresh-processes.md) | A rank that a script spawned for its second lockstep job was refused | crash | caused by a fix | **fixed**: `test_a_script_may_spawn_a_new_rank_for_each_lockstep_job` |
+| [a reruns late worker is refused](bugs/a-reruns-late-worker-is-refused.md) | A job that was run again refused a late rank | crash | caused by a fix | **fixed**: `a_job_that_is_run_again_bars_no_rank_that_has_a_command_of_its_own` |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **fixed**: [by its neighbours' word](bugs/an-overloaded-member-is-evicted-with-the-silent.md); the script `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **no bug**: A dead worker's file cannot tell whether its last step committed, so a possible loss is announced. The timer was mended before 0.2.0: `test_a_worker_that_is_on_its_way_back_is_not_written_off` |
 | [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **fixed**: `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
@@ -433,6 +450,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a lagging etcd member says unchanged](bugs/a-lagging-etcd-member-says-unchanged.md) | A lagging member of etcd tells an agent that its roster is unchanged | promise | new | **fixed**: `a_member_without_a_majority_does_not_say_that_a_key_is_unchanged` |
 | [a log ends in a gap](bugs/a-log-that-ends-in-a-gap-hid-its-checkpoints.md) | If a restored log ends in a gap, the launch names none of its whole checkpoints | promise | new | **fixed**: `test_nothing_that_operators_do_makes_a_launch_lose_a_file` |
 | [a forked lockstep worker exits 0 after a loss](bugs/a-forked-worker-exited-0-after-a-loss.md) | A forked worker that catches `WorkerLost` exits with 0 | promise | new | **fixed**: `test_a_forked_worker_that_swallows_a_loss_exits_with_75` |
+| [a warning is lost in a start](bugs/a-warning-is-lost-in-a-start.md) | SIGUSR1 or SIGUSR2 is lost if it comes while a stalled launcher starts a worker | promise | new | **fixed**: `test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |
 | [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `make faults` |

@@ -25,6 +25,16 @@ Ten fault tests and checkers had been loosened, several after they had failed. T
 
 One test had to give way. `test_a_hung_trainer_is_named_and_evicted_after_step_timeout` demanded that five workers under `auto` wait for the very trainer that the labs demand they skip. It now runs at the default, as it did when it was written.
 
+## An independent reading
+
+Someone who wrote none of these compared each with its older form. The restored and the three replaced ones are as strict, and the reasons for those that were not restored hold. Three things are still laxer:
+
+- The rule on a GAN's turns is always excused as a known issue, so it cannot fail. It should excuse only a step with a fault.
+- The lab's rule on the quorum accepts any number of steps with no member.
+- The test of signals and forks gets a second try at its floor of 50 interrupts.
+
+Another found that `test_a_spare_that_was_killed_leaves_the_list` now asks `ringsum hosts`, while the roster itself keeps a dead spare until someone does.
+
 ## Old reproducers
 
 Eleven scripts from before the redesign had never been ported. The first row is new, and the other tests existed.

@@ -1,6 +1,6 @@
 # The status page has no password
 
-**Fixed.**
+**Fixed** beyond loopback.
 
 **Found by.** A reading of the documents.
 
@@ -13,4 +13,4 @@ The password is not the secret, since HTTP is in the clear, and it is the same a
 
 **Cost.** A Prometheus that scrapes it from another machine needs `basic_auth`.
 
-**Test.** `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` and `test_the_status_page_stays_on_loopback_without_a_secret`. While it was an expected failure, the first asked this of loopback.
+**Test.** `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` and `test_the_status_page_stays_on_loopback_without_a_secret`. `test_the_status_page_names_no_worker_to_another_user_of_the_machine` is expected to fail.

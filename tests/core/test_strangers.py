@@ -185,6 +185,18 @@ def test_the_status_page_stays_on_loopback_without_a_secret(own_loopback, monkey
         Server("0.0.0.0", 0, Monitor(Observer("ringsum://127.0.0.1:7400", "job"))).server_close()
 
 
+@is_open("the-status-page-has-no-password")
+def test_the_status_page_names_no_worker_to_another_user_of_the_machine(job):
+    job.step([job.join("a-private-name", workers=1)])
+    monitor = Monitor(Observer(job.coordinator.url, "default"))
+    until(lambda: monitor.look() or monitor.status.metrics)
+    with Server("127.0.0.1", 0, monitor) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        answer = ask(server.url, "GET", "/status.json")
+        server.shutdown()
+    assert b"a-private-name" not in answer
+
+
 @is_open("etcds-values-are-readable")
 def test_etcd_names_no_worker_to_one_who_lacks_the_secret(job):
     with contextlib.closing(Site(None)) as site:

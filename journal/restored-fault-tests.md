@@ -37,3 +37,20 @@ Eleven scripts from before the redesign had never been ported. The first row is 
 | SIGTERM to the launcher in a save | `test_a_preempted_job_has_time_to_save_and_is_not_restarted` |
 | a stale gradient that has counted | `a_stale_gradient_that_has_counted_is_said_to_have`. The script passes too, once it reads `counted`. |
 | a green status in a stuck collective | `test_a_worker_that_the_others_await_in_a_collective_is_named` |
+
+## Runs
+
+No sum was wrong in any. `make faults` has yet to pass whole, and its planted bugs were not run.
+
+| 34 labs of 36 faults | labs that failed |
+|---|---|
+| before the fixes | 9: stalls, healthy links found slow, and a hang after a load |
+| after most | 1: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md) |
+| before the last fix for leavers, on busy cores | Lab 16 took 6.2 s, against 4.1 and the allowance. It had recovered after 3.2 s with a refusal, which the checker does not count. |
+
+28,000 schedules of each of the simulator's main families passed, 6,000 of them after the last change.
+`job`, seed 7, once broke J11 after a kill and a restart of the coordinator. Its logs were not kept, so the cause is unproven.
+
+## A second reader
+
+One who wrote none of this found the three replacements as strict, and the reasons for not restoring sound. Two holes are open: the rule on a GAN's turns also excuses turns that part with no fault, and `quorum` accepts any number of steps with no member.

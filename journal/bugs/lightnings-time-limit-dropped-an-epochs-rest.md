@@ -8,7 +8,7 @@
 
 **Fix.** The checkpoint says that the epoch was cut short, and the resume opens it again.
 
-**Left.** With a stream or the script's own `on_train_epoch_end`, only `resume_in_epoch=True` does so, and the default warns. That hook would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail.
+**Left.** With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail.
 
 **Cost.** None.
 

@@ -224,9 +224,9 @@ class Place:
         self._batches, self._loaded = batches, [each.moved_to(batches) for each in self._loaded]
 
     def _may_reopen(self) -> bool:
-        """The epoch's end then runs twice, and a stream is read up to its place."""
+        """The epoch then ends twice, with no start between, and a stream is read to its place."""
         is_indexed = all(each.passes.is_indexed for each in self._followed())
-        is_harmless = is_indexed and not _script_has(self._trainer, "on_train_epoch_end")
+        is_harmless = is_indexed and not _acts_on_epochs(self._trainer)
         return is_harmless if self._is_wanted is None else self._is_wanted
 
     def _take_up(self, data: Followed, mark: Mark) -> Mark:
@@ -318,6 +318,19 @@ class Place:
     def _takes_an_iterator(self) -> bool:
         """Such a `training_step` reads as many batches as it likes."""
         return isinstance(self._loop._data_fetcher, pl.loops.fetchers._DataLoaderIterDataFetcher)
+
+
+def _acts_on_epochs(trainer: Any) -> bool:
+    """Whether a hook may change the training as an epoch starts or ends."""
+    kinds = pl.callbacks
+    changing = (
+        kinds.BaseFinetuning,
+        kinds.GradientAccumulationScheduler,
+        kinds.ModelPruning,
+        kinds.StochasticWeightAveraging,
+    )
+    has_own = _script_has(trainer, "on_train_epoch_start", "on_train_epoch_end")
+    return has_own or any(isinstance(each, changing) for each in trainer.callbacks)
 
 
 def _script_has(trainer: Any, *hooks: str) -> bool:

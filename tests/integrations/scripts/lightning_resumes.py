@@ -256,15 +256,15 @@ class AnOrderThatIsFixedBeforeTheFit(BatchesThatSetEpochLists):
         assert self.source.batches == shuffled(7)
 
 
-class AStopInsideAnEpoch(BatchesThatSetEpochLists):
-    saving = ()
+class AStopInsideAnEpoch(Script):
+    saving, Source = (), BatchesThatSetEpochLists.Source
 
     def on_train_batch_end(self, *_):
         self.trainer.should_stop = self.global_step == self.stop
 
 
-class AStopByMaxSteps(BatchesThatSetEpochLists):
-    saving = ()
+class AStopByMaxSteps(Script):
+    saving, Source = (), BatchesThatSetEpochLists.Source
 
     def on_train_start(self):
         self.trainer.fit_loop.epoch_loop.max_steps = self.stop

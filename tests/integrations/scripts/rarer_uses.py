@@ -390,6 +390,21 @@ def lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size():
         assert trainer.global_step == 3
 
 
+def lightning_runs_an_epochs_start_after_a_stop():
+    class Freezing(Module):
+        def on_train_epoch_start(self):
+            self.net[1].eval()
+
+        def on_train_batch_end(self, *_):
+            assert not self.net[1].training
+            self.trainer.should_stop = self.global_step == 2
+
+    for checkpoint in None, "out/step=2.ckpt":
+        trainer = new_trainer(callbacks=ModelCheckpoint("out", "{step}"), max_epochs=2)
+        trainer.fit(Freezing(), swept.loader(), ckpt_path=checkpoint)
+    assert trainer.global_step > 2
+
+
 def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
     class Predicting(Module):
         def predict_step(self, batch):

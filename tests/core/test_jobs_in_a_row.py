@@ -155,6 +155,9 @@ def train(fold):
     for count in range(10**6):
         step = ring.allreduce({"w": numpy.full(1, fold, "f")})
         assert step.sums["w"][0] == fold * len(step.members), "the jobs have mixed"
+        if os.getenv("FAILS"):
+            globals()["kept"] = ring
+            sys.exit(3)
         if (how, fold, rank) == ("leaves", 1, "2"):
             return os.getenv("DROPS") or ring.leave()
         if how != "leaves" and (fold, rank) == (100, "2"):
@@ -255,3 +258,10 @@ def test_a_script_may_spawn_a_new_rank_for_each_lockstep_job(crew):
     (script := crew.folder / "trials.py").write_text(TRIALS)
     env = os.environ | {"RINGSUM_SECRET": SECRET}
     subprocess.run([sys.executable, script, crew.coordinator.url], env=env, check=True)
+
+
+def test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another(start_shell):
+    for rank in range(2):
+        start_shell(rank, "{0} stays 7")
+    assert start_shell(2, "FAILS=1 {0} stays 7").wait() == 3
+    assert start_shell(2, "FAILS=1 {0} resumes 7").wait() == 3

@@ -96,7 +96,10 @@ async fn closed_by_the_last_command(registry: &Registry, me: &Peer) -> Option<Cl
     if me.command == 0 {
         return None;
     }
-    let note = registry.note().await.ok().filter(|note| !note.finished_commands.is_empty())?;
+    let note = registry.note().await.ok()?;
+    if note.finished_commands.is_empty() && note.closed.is_empty() {
+        return None;
+    }
     note.closed_for(me, &*registry.peek_view().await.ok()??)
 }
 

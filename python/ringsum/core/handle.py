@@ -48,10 +48,14 @@ class Handle:
         self.pending = pending
         return self._calling
 
-    def close(self) -> None:
+    def close(self, *, at_exit: bool = False) -> None:
         if os.getpid() == self._pid:
             self.seat = None
-            self.core.close(not is_failure(sys.exc_info()[1]))
+            has_failed = is_failure(sys.exc_info()[1])
+            if at_exit and not has_failed:
+                self.core.close_at_exit()
+            else:
+                self.core.close(not has_failed)
             self._finish_record()
 
     def detach(self) -> None:
@@ -90,7 +94,7 @@ def _close_at_exit() -> None:
         if crashed:
             handle.detach()
         else:
-            handle.close()
+            handle.close(at_exit=True)
 
 
 class _Inherited:

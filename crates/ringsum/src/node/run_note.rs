@@ -54,7 +54,7 @@ impl Node {
     }
 
     /// Waits a moment for the store. A worker that has failed or ended closes nothing.
-    pub fn note_closing(&self, finished: bool) {
+    pub fn note_closing(&self, finished: bool, is_sure: bool) {
         let (view, round, commit) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
@@ -67,7 +67,7 @@ impl Node {
         let run = view.run;
         // A launcher's rank runs one script from start to end, and what it joins next is a later
         // job. Other callers may well mean to come back.
-        let is_for_good = self.config.has_launcher && finished && round > 0;
+        let is_for_good = self.config.has_launcher && is_sure && round > 0;
         // Before the first step, a script that closes and joins is trying its set-up again.
         if round > 0 {
             turns::note(&self.config, run, finished);

@@ -57,6 +57,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them",
         "lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size",
         "lightning_runs_an_epochs_start_after_a_stop",
+        "lightning_resumes_a_stop_alike_if_one_worker_has_a_callback",
         "lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit",
         "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],

@@ -56,7 +56,7 @@ class Place:
         self._is_cut_short = self._has_trained = False
         """The fit has stopped inside this epoch, and this launch has begun a batch."""
         self._old_turn: int | None = None
-        self._is_resized = False
+        self._is_resized = self._has_epoch_hooks = False
         self._first_told = 0
         """An epoch that began under DDP, or under 0.2.0, ends untold."""
         self._fresh: list[State] = []
@@ -134,7 +134,11 @@ class Place:
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
         vars(self._loop).update(on_advance_start=self._begin_epoch, advance=self._run_epoch)
-        self._script_saves = _script_has(self._trainer, "on_save_checkpoint", "state_dict")
+        saves = _script_has(self._trainer, "on_save_checkpoint", "state_dict")
+        self._script_saves, self._has_epoch_hooks = (  # A callback may be rank 0's alone.
+            self._trainer.strategy.reduce_boolean_decision(each, all=False)
+            for each in (saves, _acts_on_epochs(self._trainer))
+        )
         for index, data in enumerate(self._followed()[: len(self._loaded)]):
             self._loaded[index] = self._take_up(data, self._loaded[index])
         self._keep_the_sample()
@@ -226,7 +230,7 @@ class Place:
     def _may_reopen(self) -> bool:
         """The epoch then ends twice, with no start between, and a stream is read to its place."""
         is_indexed = all(each.passes.is_indexed for each in self._followed())
-        is_harmless = is_indexed and not _acts_on_epochs(self._trainer)
+        is_harmless = is_indexed and not self._has_epoch_hooks
         return is_harmless if self._is_wanted is None else self._is_wanted
 
     def _take_up(self, data: Followed, mark: Mark) -> Mark:

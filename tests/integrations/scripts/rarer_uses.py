@@ -405,6 +405,18 @@ def lightning_runs_an_epochs_start_after_a_stop():
     assert trainer.global_step > 2
 
 
+def lightning_resumes_a_stop_alike_if_one_worker_has_a_callback():
+    class Printing(lightning.Callback):
+        def on_train_epoch_end(self, *_):
+            print("ended")
+
+    for checkpoint, steps in (None, 2), ("out/step=2.ckpt", -1):
+        callbacks = [ModelCheckpoint("out", "{step}"), *[Printing()] * (trial.rank() == 0)]
+        trainer = new_trainer(callbacks=callbacks, max_epochs=2, max_steps=steps)
+        trainer.fit(Module(), swept.loader(), ckpt_path=checkpoint)
+    assert trainer.strategy.broadcast(trainer.global_step) == trainer.global_step > 2
+
+
 def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
     class Predicting(Module):
         def predict_step(self, batch):

@@ -76,8 +76,7 @@ class _Answers:
             self._trainer._signal_connector.received_sigterm = True
 
     def may_be_interrupted(self) -> bool:
-        is_ending = signals.has_come(signal.SIGTERM) or self._trainer.received_sigterm
-        return not (self._is_in_a_batch or is_ending)
+        return not (signals.has_come(signal.SIGTERM) or self._trainer.received_sigterm)
 
     def begin_batch(self) -> None:
         """Until the update has ended, a worker sees its own signal, as under DDP."""

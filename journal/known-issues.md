@@ -65,6 +65,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **open**: The leavers' rule was not extended, since a `Job` skips in such rounds; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
 | [heirs replay a step with no member](bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **open**: Designs were weighed, and none was built; no test |
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
+| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
+| [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -90,6 +92,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a late worker fails its final load](bugs/a-late-worker-failed-its-last-load.md) | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **partly**: `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`. Left, by reading: a sharded replica still reads; no test |
 | [a restart in a second stage differs](bugs/workers-disagreed-on-first-tensors.md) | A restart in a second `Job` differs if an object names constants | crash | caused by a fix | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: an object that keeps assigning the constant with which the stage began; xfail `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` |
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
+| [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; no test |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -109,9 +112,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; no test |
+| [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **open**: Not tried; no test |
+| [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **open**: Not tried; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
-| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of two runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), and a few recoveries that pass their bound by less than the allowance |
+| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
 | [K62](on-separate-machines.md) | On 256 machines, two healthy workers in the slowest link's rack were evicted | lead/test | known | **open**: Not tried; no test |
 | [K63](on-separate-machines.md) | In a full-size flush, a healthy worker was once silent for over 3 s and was evicted | lead/test | known | **open**: Not tried; no test |
 | [K64](attacks-on-lockstep-and-shares.md) | A worker once died of SIGSEGV in `getenv` as its ring formed, under a checker's preloaded library | lead/test | known | **open**: Not tried; no test |
@@ -139,6 +144,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **open**: Not tried; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
+| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns. Left: that rule excuses parted turns even with no fault |
+| a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
 | [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **fixed**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`, and, where nodes share Slurm's submit folder, `test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **fixed**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all` |
 | [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **fixed**: `lightning_shows_sigterm_to_every_workers_hooks`, `lightning_shows_sigterm_to_the_training_step_in_which_it_comes` |
@@ -165,7 +172,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **fixed**: `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. No client can see two stores behind one URL, or a restored memory; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
-| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
 | [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **fixed**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`, `test_a_discard_holds_if_that_restart_dies_as_soon_as_it_has_contributed` |
 | [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **fixed**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`, `a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column` |
 | [an accepted rate is not the rate](bugs/an-accepted-rate-is-not-the-rate.md) | An accepted rate is scaled, after `start_from` or a change of scheduler | wrong | new | **fixed**: `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded` |
@@ -310,6 +316,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning more accumulation repeats steps](bugs/more-accumulation-repeated-lightnings-steps.md) | Lightning repeated steps after a resume with more accumulation | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them` |
 | [lightning reopened epoch skips its start hook](bugs/a-reopened-epoch-skipped-its-start.md) | After a stop, Lightning's resume runs no `on_train_epoch_start` | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_runs_an_epochs_start_after_a_stop` |
 | [a stale pwd mixes two folders](bugs/a-stale-pwd-mixes-two-folders.md) | One command in two folders was taken for one job | wrong | caused by a fix | **fixed**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job` |
+| [lightning only some ranks reopen the epoch](bugs/only-some-ranks-reopened-an-epoch.md) | With a callback on one rank, Lightning's ranks resume a stop in different epochs | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_a_stop_alike_if_one_worker_has_a_callback` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
@@ -337,6 +344,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [staggered leavers keep their heirs out](bugs/a-cut-off-leaver-ends-the-job.md) | The first of two last leavers admits no returning worker | hang | caused by a fix | **fixed**: The trial passes. The staggered case of `test_the_last_members_stay_until_those_that_they_went_on_without_are_back` passed before too |
 | [a drain costs the warnings requeue](bugs/a-drain-costs-the-warnings-requeue.md) | A time limit during a slow drain past a `Job` is not requeued | hang | caused by a fix | **fixed**: `test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last` |
 | [master is localhost on its own host](bugs/master-is-localhost-on-its-own-host.md) | Ranks never met if only rank 0's host called itself localhost | hang | caused by a fix | **fixed**: `test_localhost_confines_only_a_job_whose_ranks_are_all_here` |
+| [lightning hangs on one ranks dead loader](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, all wait if one rank's loader process is killed in a batch | hang | caused by a fix | **fixed**: That part of the fix was undone; no test |
 | [K39](bugs/two-close-pauses-count-as-one.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **impossible**: if the worker sends nothing between them. Measured, a gap of 3 ms suffices. The first case, on a loaded machine, was not traced |
 | [K45](bugs/a-broken-gloo-link-ended-the-job.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **fixed**: `test_a_connection_that_breaks_in_an_update_is_not_the_scripts_fault`, `test_a_sharded_resume_of_a_whole_jobs_adafactor_is_refused_by_name` |
 | [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **fixed**: `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
@@ -394,6 +402,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning new step size overruns a limited epoch](bugs/a-new-step-size-overran-a-limited-epoch.md) | With another batch size, Lightning's resume overruns `limit_train_batches` | crash | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size` |
 | [lockstep trials with fresh processes](bugs/lockstep-trials-with-fresh-processes.md) | A rank that a script spawned for its second lockstep job was refused | crash | caused by a fix | **fixed**: `test_a_script_may_spawn_a_new_rank_for_each_lockstep_job` |
 | [a reruns late worker is refused](bugs/a-reruns-late-worker-is-refused.md) | A job that was run again refused a late rank | crash | caused by a fix | **fixed**: `a_job_that_is_run_again_bars_no_rank_that_has_a_command_of_its_own` |
+| [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **fixed**: [by its neighbours' word](bugs/an-overloaded-member-is-evicted-with-the-silent.md); the script `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **no bug**: A dead worker's file cannot tell whether its last step committed, so a possible loss is announced. The timer was mended before 0.2.0: `test_a_worker_that_is_on_its_way_back_is_not_written_off` |
 | [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **fixed**: `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
@@ -457,7 +466,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K86](changed-tests-of-the-last-fixes.md) | After failing, the checker's bound on recovery came to allow the record's quickest faulted flush | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). The old dates of steps were wrong, and are not restored |
 | [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md) |
 | [K89](changed-tests-of-the-speed-work.md) | A test of brief pauses and a third of the checks of sums now turn skipping off, and a test of probes was deleted | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `one_round_that_is_held_up_briefly_is_not_worth_a_probe` |
-| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns |
 | [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save_of_a_ring` |
 | lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **no bug**: [Batches by frames vary in size anyway](bugs/lengths-ignores-drop-last.md), and no sample is lost |
 | [a test of signals is flaky](bugs/a-test-of-signals-draws-too-few.md) | A test of signals sometimes draws too few | lead/test | new | **fixed**: The test was changed: `test_signals_and_forks_at_any_moment_break_no_promise` |

@@ -30,6 +30,6 @@ We guess that their gap comes from the steps before they are widened, about 150 
 **Drawn tensors.** `SEEDS=5000..7000 cargo test --release -p ringsum-codec changing -- --nocapture` draws 2,000, some on 256 workers. All pass. The worst error over 20 steps was 0.93 times the sums' energy.
 On real processes, the first checker's worst error with the seed that had given 3.9 is now 1.3.
 
-**Saved states.** Those of ace43432 and a7a2fd91 load, and give the bits that their jobs went on with.
+**Saved states.** Those of ace43432 and a7a2fd91 load, and give the bits that their jobs went on with, in the tests. An independent check found that a sparse table's differ, in 2 states of 5. That is not traced.
 
 **Not done.** [The recognizer's gate](the-recognizers-gate.md), and a timing against a7a2fd91.

@@ -17,6 +17,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
 | [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **open**: Not tried; no test |
+| [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **partly**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`. Left: a drain, and a false failure after a whole export; no test |
+| [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
 | [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
@@ -67,6 +69,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
+| [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **open**: Not tried; no test |
+| [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **open**: Not tried; no test |
+| [a numpy constant is overwritten](bugs/a-numpy-constant-is-overwritten.md) | A resume overwrites a constant array that the state names through `torch.from_numpy` | wrong | new | **open**: Not tried; no test |
+| [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **open**: Not tried; no test |
+| [a next stage enters the last](bugs/a-next-stage-enters-the-last.md) | Two stages under one `--launch` mix after a kill, if hosts have arguments of their own | wrong | new | **open**: Not tried; no test |
+| [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: Not tried; no test |
+| [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -82,6 +91,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart` |
 | [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: after two such rounds; xfail: that test's case 2 |
 | [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: Designs were weighed, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
+| [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **open**: Not tried; no test |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
 | [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream` (no test), and a job's only worker; xfail `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
@@ -114,6 +124,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; no test |
 | [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **open**: Not tried; no test |
 | [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **open**: Not tried; no test |
+| [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
+| [a wrong authority is not named](bugs/a-wrong-authority-is-not-named.md) | With a member of etcd down, a wrong certificate authority is named late or never | promise | caused by a fix | **open**: Not tried; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |

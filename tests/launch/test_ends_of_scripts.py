@@ -160,3 +160,12 @@ def test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_las
     drained.workers[0].exit(143)
     fleet.wait(60)
     assert [fleet.result(), *(host.code for host in others)] == [75] * 3
+
+
+def test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter(fleet):
+    exporter, *_ = fleet.start("abc", restarts=0)
+    exporter.is_silent = True
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert (fleet.roster.generation, fleet.training) == (0, [])
+    assert fleet.result() == 1

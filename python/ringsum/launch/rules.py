@@ -484,7 +484,7 @@ class _Decision:
             if not is_signalled and roster.seats[0].agent in self.present:
                 roster.reruns += 1
                 roster.benched = [*roster.benched, roster.seats[0].agent]
-            if roster.reruns > terms.restarts:
+            if roster.reruns > terms.restarts or not (terms.restarts or is_signalled):
                 self._fail(code, "its Job has ended, but rank 0 never came to the script's end")
         elif has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]

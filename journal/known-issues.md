@@ -69,7 +69,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
-| [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **open**: Not tried; no test |
+| [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **partly**: `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`. Left: a run's first step; no test |
 | [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **open**: Not tried; no test |
 | [a numpy constant is overwritten](bugs/a-numpy-constant-is-overwritten.md) | A resume overwrites a constant array that the state names through `torch.from_numpy` | wrong | new | **open**: Not tried; no test |
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **open**: Not tried; no test |

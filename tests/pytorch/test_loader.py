@@ -584,3 +584,16 @@ def test_a_script_that_reads_one_batch_ahead_can_resume_at_a_short_step(wrap):
     )
     (step,) = steps_of(model, (batch for batch, _ in ahead), 4)
     assert step == pytest.approx(dict.fromkeys(range(16, 24), 1 / 16)) and not [*batches]
+
+
+def test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers(wrap):
+    model = wrap(nn.Embedding(4, 1))
+    batches = iter(
+        Loader(model, DataLoader(range(4)), is_whole=False, accumulation=3, spare_batches=True)
+    )
+    for _ in range(2):
+        model.zero_grad()
+        with model.no_sync():
+            model(torch.cat([next(batches), next(batches)])).sum().backward()
+        model(next(batches)).sum().backward()
+    assert model.module.weight.grad.flatten().nonzero().tolist() == [[3]]

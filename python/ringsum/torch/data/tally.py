@@ -218,6 +218,7 @@ class Tally(Follower):
         if not self._passes:
             self._lead = self._given
         keeps_lead = 0 < self._passes <= self._muted and self._given == self._passes + self._lead
+        keeps_lead &= self._has_a_pass_each or not self.has_begun
         is_early = (self._holds_batches or keeps_lead) and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
             self._muted = self._passes + 1

@@ -35,7 +35,7 @@ class Unlistable(OSError):
 
 
 _BUSY = "408", "429", "500", "502", "503", "504"
-_DROPPED = re.compile("IncompleteMessage|ConnectionReset|BrokenPipe")
+_DROPPED = re.compile("IncompleteMessage|Canceled|ChannelClosed|ConnectionReset|BrokenPipe")
 _ERRORS = {
     "FileNotFoundError": FileNotFoundError,
     "AlreadyExistsError": FileExistsError,

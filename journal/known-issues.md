@@ -415,6 +415,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lockstep trials with fresh processes](bugs/lockstep-trials-with-fresh-processes.md) | A rank that a script spawned for its second lockstep job was refused | crash | caused by a fix | **fixed**: `test_a_script_may_spawn_a_new_rank_for_each_lockstep_job` |
 | [a reruns late worker is refused](bugs/a-reruns-late-worker-is-refused.md) | A job that was run again refused a late rank | crash | caused by a fix | **fixed**: `a_job_that_is_run_again_bars_no_rank_that_has_a_command_of_its_own` |
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
+| [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **fixed**: [by its neighbours' word](bugs/an-overloaded-member-is-evicted-with-the-silent.md); the script `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **no bug**: A dead worker's file cannot tell whether its last step committed, so a possible loss is announced. The timer was mended before 0.2.0: `test_a_worker_that_is_on_its_way_back_is_not_written_off` |
 | [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **fixed**: `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |

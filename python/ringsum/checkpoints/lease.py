@@ -34,12 +34,14 @@ def is_alive(storage: Storage, run: str) -> bool:
     renewed = began - max(_now(storage) - stat.modified - _CLOCK_STEP, 0)
     # Some file systems take times from their clients' clocks, so always watch for one renewal.
     renewed = max(renewed, began - SECONDS * 0.75)
+    renewals = 0  # One may be a dead run's last, which a stalled store has held back.
     while True:
         now, before, seen = time.monotonic(), seen, _read(storage, run)
         renewed = renewed if seen == before else now
+        renewals += seen != before
         if seen is None or now - renewed > SECONDS:
             return False
-        if renewed - began > SECONDS:
+        if renewed - began > SECONDS and renewals > 1:
             return True
         time.sleep(SECONDS / 40)
 

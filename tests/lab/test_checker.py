@@ -159,7 +159,7 @@ def a_step_is_off_by_more_than_its_write_off(forgery: Forgery) -> None:
 
 def a_new_launch_keeps_the_last_ones_residual(forgery: Forgery) -> None:
     run = last_run(forgery, "w1")
-    earlier = forgery.all("residual", "w1")[5]
+    earlier = next(sight for sight in forgery.all("residual", "w1")[5:] if sight["norm"])
     next(entry for entry in run if entry["kind"] == "residual").update(earlier)
 
 

@@ -231,6 +231,11 @@ def _failpoint(scene: Scene, step: int) -> dict[str, str]:
     return {"RINGSUM_FAILPOINT": f"{stage}@{step - launch.first_step_of(step)}"}
 
 
+def _until_rolled_back(scene: Scene) -> None:
+    scene.until_steps(15)
+    scene.until(lambda: ("w0", Order.ROLL_BACK) in scene.obeyed, "a rollback")
+
+
 def among(order: Order, blow: Callable[[Scene], object], scene: Scene) -> None:
     """Some worker keeps asking for flushes, or for rollbacks."""
     scene.order(order, scene.random.choice(list(scene.fleet.workers)))
@@ -501,9 +506,7 @@ FAULTS = {
     "kill-in-flush": Fault(partial(among, Order.FLUSH, kill_in_a_step)),
     "pause-in-flush": Fault(partial(among, Order.FLUSH, pause), bound=bounds.silence),
     "stall-in-flush": _skipping_fault(partial(among, Order.FLUSH, stall_several)),
-    "rollback": Fault(
-        partial(among, Order.ROLL_BACK, lambda scene: scene.until_steps(15)), Promise.REMOVES_NOBODY
-    ),
+    "rollback": Fault(partial(among, Order.ROLL_BACK, _until_rolled_back), Promise.REMOVES_NOBODY),
     "kill-in-rollback": Fault(partial(among, Order.ROLL_BACK, kill_in_a_step)),
     "pause-in-rollback": Fault(partial(among, Order.ROLL_BACK, pause), bound=bounds.silence),
     "stall-in-rollback": _skipping_fault(partial(among, Order.ROLL_BACK, _briefly_stall)),

@@ -6,6 +6,6 @@
 
 **Cause.** A spawned lockstep rank fits any job, even if its process has finished one.
 
-**Fix.** None has been tried.
+**Fix.** None was built. Comparing the counts of two spawned ranks would refuse a pool whose processes have run unequal numbers of jobs, with no fault.
 
-**Test.** None yet.
+**Test.** `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` is expected to fail.

@@ -170,7 +170,7 @@ def train(fold):
     if (how, rank) == ("lockstep", "2"):
         os._exit(9)
 
-if __name__ == "__main__":
+def main():
     for fold in map(int, folds or [os.environ["FOLD"]]):
         if how == "spawns":
             child = multiprocessing.get_context("spawn").Process(target=train, args=[fold])
@@ -178,6 +178,13 @@ if __name__ == "__main__":
             child.join()
             sys.exit(child.exitcode)
         train(fold)
+
+if __name__ == "__main__" and os.getenv("SPAWNS_ONCE"):
+    (child := multiprocessing.get_context("spawn").Process(target=main)).start()
+    child.join()
+    sys.exit(child.exitcode)
+elif __name__ == "__main__":
+    main()
 """
 
 
@@ -217,6 +224,13 @@ def test_a_restart_is_kept_from_the_second_job_however_the_script_is_written(sta
 @is_open("a-lockstep-restart-founds-the-next-job")
 def test_a_restarted_shell_does_not_found_its_second_lockstep_job(start_shell):
     line = "{0} lockstep 1 && {0} lockstep 100"
+    given([start_shell(rank, line) for rank in range(3)][2].wait() == 9, "w2 is killed")
+    assert REFUSAL in start_shell(2, line).communicate()[1]
+
+
+@is_open("spawned-stages-mix")
+def test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job(start_shell):
+    line = "SPAWNS_ONCE=1 {0} lockstep 1 100"
     given([start_shell(rank, line) for rank in range(3)][2].wait() == 9, "w2 is killed")
     assert REFUSAL in start_shell(2, line).communicate()[1]
 
@@ -265,3 +279,40 @@ def test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another(s
         start_shell(rank, "{0} stays 7")
     assert start_shell(2, "FAILS=1 {0} stays 7").wait() == 3
     assert start_shell(2, "FAILS=1 {0} resumes 7").wait() == 3
+
+
+def in_folders(crew, monkeypatch, folders):
+    """A worker for each rank, whose command differs by its folder."""
+    workers = []
+    for rank, folder in folders.items():
+        (crew.folder / folder).mkdir(exist_ok=True)
+        monkeypatch.chdir(crew.folder / folder)
+        workers += crew.start([rank])
+    return workers
+
+
+@is_open("a-restarted-shell-enters-its-second-job")
+def test_a_finished_job_runs_again_with_a_new_command_on_some_ranks(crew, monkeypatch):
+    ask(run_commands(crew, monkeypatch, "a"), "steps(1), ring.close()")
+    *changed, same = in_folders(crew, monkeypatch, dict(enumerate("bba")))
+    tell(changed, JOIN)
+    assert REFUSAL not in str(ask([same], JOIN))
+
+
+@is_open("a-second-command-enters-the-first-job")
+def test_a_leaver_returns_by_another_command(crew, monkeypatch):
+    *staying, leaver = workers = run_commands(crew, monkeypatch, "a")
+    ask(workers, "steps(1)")
+    tell(staying, "steps(10**6)")
+    ask([leaver], "ring.leave()")
+    back = in_folders(crew, monkeypatch, {2: "b"})
+    assert ask(back, "bool(join(workers=3, lockstep=False, join_timeout=3))") == [True]
+
+
+@is_open("an-unclosed-ring-lets-a-restart-in")
+def test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again(crew):
+    workers = crew.launch(3, lockstep=False)
+    ask(workers, f"steps(1), globals().update(ring=None), {JOIN}")
+    lose_the_last(workers)
+    tell(workers, "steps(10**6)")
+    assert REFUSAL not in str(ask(crew.start([2]), JOIN))

@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ringsum import _core
@@ -49,9 +50,8 @@ def reading(url):
     return "answered"
 
 
-def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
-    start_etcd, tmp_path, monkeypatch
-):
+@pytest.fixture
+def certificates(tmp_path, monkeypatch):
     def openssl(line):
         subprocess.run(["openssl", *line.split()], cwd=tmp_path, check=True, capture_output=True)
 
@@ -63,6 +63,10 @@ def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
         signed = "-CA ca.crt -CAkey ca.key -CAcreateserial -extfile names"
         openssl(f"x509 -req -in request {signed} -days {days} -out {name}")
     monkeypatch.setenv("RINGSUM_ETCD_CACERT", str(tmp_path / "ca.crt"))
+
+
+@pytest.mark.usefixtures("certificates")
+def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(start_etcd):
     flags = (["--key-file=key", f"--cert-file={name}"] for name in ("good", "good", "expired"))
     members = start_etcd("https", *flags)
     until(lambda: all(reading(f"etcds://{member}") for member in members))
@@ -70,6 +74,22 @@ def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
     # Each client begins at a random member, and 60 all miss the third once in 10^10 runs.
     url = "etcds://" + ",".join(members)
     assert {until(lambda: reading(url)) for _ in range(60)} == {"answered"}
+
+
+@pytest.mark.usefixtures("certificates")
+def test_a_bad_certificate_is_named_though_the_other_member_is_down(start_etcd):
+    (member,) = start_etcd("https", ["--key-file=key", "--cert-file=expired"])
+    until(lambda: reading(f"etcds://{member}"))
+    with socket.socket() as down:
+        url = f"etcds://{member},{hold_a_port(down)}"
+
+        def error(_):
+            with pytest.raises(ConnectionError) as raised:
+                _core.Store(url, SECRET).read(KEY)
+            return str(raised.value)
+
+        with ThreadPoolExecutor(16) as clients:  # Each begins at a random member.
+            assert all("certificate" in each for each in clients.map(error, range(16)))
 
 
 def test_a_key_that_is_written_again_and_again_does_not_fill_etcd(start_etcd):

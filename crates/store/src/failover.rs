@@ -89,9 +89,14 @@ impl<D: Dialer> Failover<D> {
             return outcome;
         }
         let is_a_majority = 2 * distrusted.len() > self.pools.len();
+        let unreachable = format!("cannot reach {}: {reason}", self.url);
         Err(match distrusted.pop_first() {
             Some((index, why)) if is_a_majority => self.denial(index, &why),
-            _ => StoreError::Unreachable(format!("cannot reach {}: {reason}", self.url)),
+            Some((index, why)) => {
+                let endpoint = &self.url.endpoints[index];
+                StoreError::Unreachable(format!("{unreachable}; at {endpoint}: {why}"))
+            }
+            None => StoreError::Unreachable(unreachable),
         })
     }
 
@@ -117,7 +122,7 @@ impl<D: Dialer> Failover<D> {
         StoreError::Denied(format!("the store at {}: {why}", self.url.endpoints[index]))
     }
 
-    /// Returns `None` if no endpoint takes a connection. Leaves the latest failure in `reason`.
+    /// Returns `None` if no endpoint takes a connection. Leaves the failures in its arguments.
     async fn race<T, F>(
         &self,
         exchange: &impl Fn(D::Connection) -> F,
@@ -159,7 +164,6 @@ impl<D: Dialer> Failover<D> {
                     return None;
                 }
                 Failure::Distrusted(why) => {
-                    reason.clone_from(&why);
                     distrusted.insert(index, why);
                     if distrusted.len() == self.pools.len() {
                         return None;

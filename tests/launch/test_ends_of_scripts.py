@@ -16,7 +16,7 @@ def end(workers):
         worker.exit(0)
 
 
-def test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again(fleet):
+def test_an_export_that_is_cut_off_after_an_earlier_loss_is_left_to_the_resume(fleet):
     exporter, *_, lost = fleet.start("abcde")
     lost.is_silent = True
     fleet.wait(60)
@@ -27,25 +27,83 @@ def test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again(fleet):
     fleet.wait(6)
     end(fleet.stepping)
     fleet.wait(60)
-    assert (fleet.roster.generation, fleet.training) == (1, [*"bcd"])
+    assert (fleet.roster.generation, fleet.result()) == (0, 75)
 
 
-@pytest.mark.parametrize(
-    ("lost", "seconds_before", "runs_again"),
-    [("a", 0, True), ("c", 0, True), ("a", 600, True), ("c", 600, False)],
-)
-def test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end(
-    fleet, lost, seconds_before, runs_again
+def come_past_the_job(fleet):
+    for worker in fleet.stepping:
+        worker.report("finished")
+    fleet.wait(2)
+
+
+@pytest.mark.parametrize("seconds_before", [0, 600])
+@pytest.mark.parametrize(("lost", "code", "words"), [("a", 75, "of a did"), ("c", 0, "without w2")])
+def test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0(
+    fleet, lost, seconds_before, code, words
 ):
     fleet.start("abc")
     fleet.hosts[lost].is_silent = True
     fleet.wait(seconds_before)
     end(fleet.stepping)
     fleet.wait(60)
-    assert len(fleet.training) == 2 * runs_again
+    assert (fleet.roster.generation, fleet.result(), fleet.hosts["b"].code) == (0, code, code)
+    assert any(words in line for line in fleet.listing())
+
+
+@pytest.mark.parametrize("lost", "ac")
+@pytest.mark.parametrize(("spares", "ranks", "code"), [("d", "012", 0), ("", "", 75)])
+def test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none(
+    fleet, lost, spares, ranks, code
+):
+    fleet.start("abc", spares)
+    come_past_the_job(fleet)
+    fleet.hosts[lost].is_silent = True
+    for worker in fleet.stepping:
+        worker.exit(0)
+    fleet.wait(60)
+    places = {(worker.told["RANK"], worker.told["WORLD_SIZE"]) for worker in fleet.stepping}
+    assert places == {(rank, "3") for rank in ranks}
     end(fleet.stepping)
     fleet.wait(60)
-    assert fleet.result() == 0
+    assert fleet.result() == code
+
+
+def test_each_run_after_a_jobs_end_counts_as_a_restart(fleet):
+    fleet.start("ab", "cd", restarts=1)
+    for _ in range(2):
+        next(it for it in fleet.stepping if it.name == "w0").host.is_silent = True
+        end(fleet.stepping)
+        fleet.wait(60)
+    assert (fleet.roster.generation, fleet.training, fleet.hosts["b"].code) == (1, [], 1)
+
+
+def drain_past_the_job(fleet, name):
+    come_past_the_job(fleet)
+    (worker,) = fleet.hosts[name].workers
+    worker.ask_to_stop = lambda: worker.exit(-signal.SIGTERM)
+    fleet.drain(worker.host)
+    fleet.wait(30)
+
+
+@pytest.mark.parametrize("drained", "ac")
+@pytest.mark.parametrize("spares", ["", "d"])
+def test_with_no_restarts_no_host_runs_the_script_again_after_a_drain(fleet, drained, spares):
+    hosts = fleet.start("abc", spares, restarts=0)
+    drain_past_the_job(fleet, drained)
+    for worker in fleet.stepping:
+        worker.exit(0)
+    fleet.wait(60)
+    assert sum(worker.starts for host in hosts for worker in host.workers) == 3
+    assert fleet.result() == 76
+
+
+def test_with_no_restarts_a_spare_still_takes_a_drained_seat_for_the_next_job(fleet):
+    fleet.start("abc", "d", restarts=0)
+    drain_past_the_job(fleet, "c")
+    for worker in fleet.stepping:
+        worker.report("joining")
+    fleet.wait(60)
+    assert (fleet.roster.generation, fleet.training) == (0, [*"abd"])
 
 
 def test_a_job_of_join_does_not_succeed_if_a_signal_cuts_off_what_follows_its_ring(fleet):
@@ -116,8 +174,8 @@ def test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export(fleet
     fleet.wait(30)
     end(fleet.stepping)
     fleet.wait(60)
-    assert (fleet.result(), fleet.roster.generation) == (0, 0)
-    assert any("rank 0 has missed" in line for line in fleet.listing())
+    assert (fleet.result(), fleet.roster.generation) == (137, 0)
+    assert any("run the command again" in line for line in fleet.listing())
 
 
 @pytest.mark.parametrize(("name", "open_rings"), [("a", [1]), ("c", [])])
@@ -133,19 +191,6 @@ def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, ope
         other.exit(0)
     fleet.wait(60)
     assert fleet.result() == 0
-
-
-def test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers(fleet):
-    lost, *_ = fleet.start("abc")
-    lost.is_silent = True
-    end(fleet.stepping)
-    with mock.patch.object(Worker, "script", lambda worker: worker.report("finished")):
-        fleet.wait(60)
-    assert [worker.told["WORLD_SIZE"] for worker in fleet.stepping] == ["3", "3"]
-    for worker in fleet.stepping:
-        worker.report("joining")
-    fleet.wait(60)
-    assert [worker.told["WORLD_SIZE"] for worker in fleet.stepping] == ["2", "2"]
 
 
 def test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last(fleet):

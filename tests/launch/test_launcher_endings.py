@@ -152,22 +152,25 @@ def words_of(process: psutil.Process) -> list[str]:
 
 
 @pytest.mark.parametrize(
-    ("last_lines", "succeeds"),
+    ("lost", "last_lines", "succeeds"),
     [
-        ("report_finished()", True),
-        ("pass", False),
-        ("report_finished(); assert ring.name != 'w1'", False),
+        ("w2", "report_finished()", True),
+        ("w0", "report_finished()", False),
+        ("w2", "pass", False),
+        ("w2", "report_finished(); assert ring.name != 'w1'", False),
     ],
-    ids=["finished", "nobody says so", "a finisher fails afterwards"],
+    ids=["finished", "it is rank 0", "nobody says so", "a finisher fails afterwards"],
 )
-def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(tmp_path, last_lines, succeeds):
+def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(
+    tmp_path, lost, last_lines, succeeds
+):
     (tmp_path / "train.py").write_text(f"""
 import os, numpy, ringsum
 from ringsum.core.reporting import report_finished
 with ringsum.join({{"x": (4,)}}) as ring:
     for step in range(3):
         ring.allreduce({{"x": numpy.ones(4, numpy.float32)}})
-        if ring.name == "w0":
+        if ring.name == "{lost}":
             os._exit(9)
 {last_lines}
 """)

@@ -6,7 +6,6 @@ import zlib
 from open_bugs import is_open
 from ringsum.core.secret import tag
 from staged_fleet import fleet  # noqa: F401
-from test_ends_of_scripts import end
 from test_whose_launch import launch as launch_agents
 
 
@@ -27,12 +26,3 @@ def test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins(fleet):
     worker.exit(1)
     fleet.wait(3600)
     assert fleet.training == [*"acd"]
-
-
-@is_open("a-finished-jobs-rerun-fails")
-def test_a_rerun_has_every_rank_that_a_process_group_would_wait_for(fleet):
-    lost, *_ = fleet.start("abc")
-    lost.is_silent = True
-    end(fleet.stepping)
-    fleet.wait(60)
-    assert all(int(it.told["WORLD_SIZE"]) == len(fleet.stepping) for it in fleet.stepping)

@@ -24,6 +24,8 @@ if os.environ["RANK"] == "0":
     while not os.path.exists("finish"):
         time.sleep(0.1)
     pathlib.Path("export").write_text("whole")
+while not any(map(os.path.exists, ["listed", "finish"])):
+    time.sleep(0.1)
 """
 
 
@@ -115,16 +117,20 @@ def test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned(hosts):
 
 
 @pytest.mark.parametrize(
-    ("number", "struck", "least", "code", "export"),
+    ("number", "struck", "spares", "code", "export"),
     [
-        (signal.SIGTERM, "ab", 1, 75, "half"),
-        (signal.SIGTERM, "a", 1, 0, "whole"),
-        (signal.SIGKILL, "a", 1, 0, "whole"),
-        (signal.SIGKILL, "a", 2, 75, "half"),
+        (signal.SIGTERM, "ab", "", 75, "half"),
+        (signal.SIGTERM, "a", "c", 0, "whole"),
+        (signal.SIGKILL, "a", "c", 0, "whole"),
+        (signal.SIGKILL, "a", "", 75, "half"),
     ],
 )
-def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, least, code, export):
-    hosts.run("", "--hosts=2", f"--min-hosts={least}", script=EXPORTING).start(*"ab")
+def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, spares, code, export):
+    hosts.run("", "--hosts=2", script=EXPORTING).start(*"ab")
+    until(lambda: (hosts.folder / "export").exists())
+    hosts.start(*spares)
+    until(lambda: is_listed(hosts, *spares))
+    (hosts.folder / "listed").touch()
     until(lambda: (hosts.folder / "export").exists() and hosts.roster().phase == CLOSING)
     roll = hosts.roster().roll
     until(lambda: hosts.roster().roll > roll + 1)  # Both agents have reported since.
@@ -136,7 +142,9 @@ def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, lea
 
 
 @pytest.mark.parametrize("drained", ["a", "c"])
-def test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole(hosts, drained):
+def test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts(
+    hosts, drained
+):
     script = EXPORTING.replace("report_finished()", "report_formed(), report_finished()")
     script += 'while not os.path.exists("finish"): time.sleep(0.1)'
     hosts.run("", "--hosts=3", script=script).start(*"abc")
@@ -150,5 +158,5 @@ def test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole(ho
     until(lambda: not is_listed(hosts, drained) or any(each.is_done for each in reports()))
     hosts.start("other", options=["--launch=another"])  # Its arrival makes the rules run.
     until(lambda: is_listed(hosts, "other"))
-    assert hosts.finish("b") == [0]
-    assert (hosts.folder / "export").read_text() == "whole"
+    assert hosts.finish("b") == [75]
+    assert (hosts.folder / "export").read_text() == ("half" if drained == "a" else "whole")

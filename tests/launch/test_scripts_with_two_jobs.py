@@ -5,7 +5,6 @@ import signal
 import sys
 
 import pytest
-from open_bugs import is_open
 from test_launcher_endings import launch, wait_for
 
 SCRIPT = """
@@ -53,7 +52,6 @@ train("second", each=die)
         assert launcher.wait() == 70
 
 
-@is_open("a-lost-rank-0-exports-nothing")
 def test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export(tmp_path):
     lines = """
 train("first", 5, die)
@@ -61,7 +59,9 @@ if os.environ["RANK"] == "0":
     open("model", "w")
 """
     with start(tmp_path, lines, "-n3") as launcher:
-        assert launcher.wait() or (tmp_path / "model").exists()
+        assert launcher.wait() == 128 + signal.SIGKILL
+    with start(tmp_path, lines, "-n3") as launcher:
+        assert launcher.wait() == 0 and (tmp_path / "model").exists()
 
 
 def test_a_pause_on_sigterm_has_a_fleets_exit_code(tmp_path):

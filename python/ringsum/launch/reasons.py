@@ -3,11 +3,11 @@
 Exit codes are made from these here, and the rules read none back.
 """
 
+from collections.abc import Iterable
 from enum import Enum
 
 from ringsum.core.errors import LOST
-
-LACKS_RANK_0 = "rank 0 has missed the script's end. If it exports there, run the command again"
+from ringsum.core.names import some_of
 
 
 class Fate(str, Enum):
@@ -49,6 +49,10 @@ def exit_code(result: Result, failure: int) -> int:
     if result in (Result.INTERRUPTED, Result.HELD):
         return LOST
     return failure if result == Result.FAILED else 0
+
+
+def succeeds_without(workers: Iterable[str]) -> str:
+    return f"the Job has ended without {some_of(workers)}, where the script did not run to its end"
 
 
 def is_past_a_job(stage: int) -> bool:

@@ -94,8 +94,9 @@ class Seat(NamedTuple):
     """A host that had it in this generation went silent, and its workers may live."""
     is_relieved: bool = False
     """Its workers must stop, since a spare can do better."""
-    was_absent: bool = False
-    """Nobody worked here when the launch came to its present stage."""
+    left_for: Cause = Cause.NONE
+    failure: int = 0
+    """Why it last fell free, as its agent stated that."""
     is_unfinished: bool = False
     """An earlier host was cut off here in what the script does after its `Job`."""
 
@@ -158,10 +159,6 @@ class Roster:
     """Half its hosts' workers wait in `join`."""
     has_a_result: bool = False
     """A script has run to its end, after a `Job` that had confirmed its last checkpoint."""
-    is_a_rerun: bool = False
-    """It only passes ended `Job`s. It keeps the last one's size, by which they were set up."""
-    reruns: int = 0
-    """Of what follows the `Job`, since rank 0 had failed to get there."""
     pause: Cause = Cause.NONE
     """Who has asked this generation to pause."""
     has_paused: bool = False

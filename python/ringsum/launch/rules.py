@@ -4,6 +4,9 @@ A generation gives seats to some agents, and the rest are spares. While a ring g
 that falls free goes to a spare. Otherwise the generation is stopped, and once all its workers have
 ended or their agents are silent, another starts on the hosts that are left.
 
+Past a `Job`, a launch succeeds if rank 0 has run to its end, and so has each script that came out
+of that `Job`. Otherwise all ranks start again, as one of `--restarts`, or the launch ends.
+
 The rules go by the `reasons` that agents state. A worker's code is only passed on, as a failure's.
 """
 
@@ -17,7 +20,7 @@ from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import by_number, some_of
 from ringsum.launch.crew import by_blame
 from ringsum.launch.identity import Claim
-from ringsum.launch.reasons import LACKS_RANK_0, Cause, Fate, Result, is_past_a_job
+from ringsum.launch.reasons import Cause, Fate, Result, is_past_a_job, succeeds_without
 from ringsum.launch.roster import (
     CHANGING,
     CLOSING,
@@ -219,7 +222,8 @@ class _Decision:
         if roster.opened is not None:
             roster.opened = max([roster.opened, *(report.opened for report in reports)])
         if (stage := max((report.stage for report in reports), default=0)) > roster.stage:
-            roster.stage, roster.seats = stage, [*map(self._at_a_new_stage, roster.seats)]
+            roster.stage = stage
+            roster.seats = [seat._replace(is_unfinished=False) for seat in roster.seats]
             if roster.has_a_result:  # That script had ended early.
                 roster.has_a_result = False
                 self._enter(RUNNING)
@@ -232,17 +236,13 @@ class _Decision:
         elif Cause.SCRIPT in asked and not roster.pause:  # Its own handler of a signal may ask.
             roster.pause = Cause.SIGNAL if self._are_any_signalled() else Cause.SCRIPT
 
-    def _at_a_new_stage(self, seat: Seat) -> Seat:
-        return seat._replace(was_absent=seat.agent not in self.present, is_unfinished=False)
-
     def _are_any_signalled(self) -> bool:
         return any(seat.is_relieved or self._report(seat).leaves for seat in self.roster.seats)
 
     def _has_begun_the_end(self, seat: Seat) -> bool:
-        """Whether a script here may have begun what follows its `Job`, such as an export."""
-        is_unknown = self._is_silent(seat) and not seat.was_absent
+        """Whether a script here has begun what follows its `Job`, such as an export."""
         is_stated = seat.is_unfinished or self._has_finishers(self._report(seat))
-        return is_past_a_job(self.roster.stage) and (is_stated or is_unknown)
+        return is_past_a_job(self.roster.stage) and is_stated
 
     def _has_finishers(self, report: Report) -> bool:
         return report.has_finishers and report.stage == self.roster.stage
@@ -274,7 +274,7 @@ class _Decision:
 
     def _start(self, fit: list[str]) -> None:
         """Hosts keep their ranks if they can, since they may have cached their data."""
-        roster, size = self.roster, min(self.wanted, len(fit))
+        roster, size = self.roster, self._fixed_size() or min(self.wanted, len(fit))
         roster.benched = [agent for agent in dict.fromkeys(roster.benched) if agent in fit]
         agents = set(fit).difference(roster.benched)
         chosen = [seat.agent if seat.agent in agents else "" for seat in roster.seats]
@@ -282,10 +282,7 @@ class _Decision:
         chosen = [agent or (spares.pop(0) if spares else "") for agent in chosen] + spares
         chosen = [*filter(None, chosen)][:size]
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
-        is_past = is_past_a_job(roster.stage) or self._only_passes_jobs()
-        roster.is_a_rerun = is_past and not roster.is_whole
-        roster.size = roster.size if roster.is_a_rerun else size
-        roster.seats += [Seat()] * (roster.size - size)
+        roster.size = size
         roster.generation, roster.started_at = roster.generation + 1, time.time()
         roster.master, roster.has_a_result = self.reports[chosen[0]].address, False
         roster.stage, roster.pause, roster.idle = 0, Cause.NONE, []
@@ -296,8 +293,10 @@ class _Decision:
             line += f", without {some_of(missing)}"
         self._enter(RUNNING, line + (f"; spares: {_hosts(spares)}" if spares else ""))
 
-    def _only_passes_jobs(self) -> bool:
-        return self.roster.is_a_rerun and self.roster.stage % 2 == 0
+    def _fixed_size(self) -> int:
+        """With another WORLD_SIZE, an ended `Job` might be refused, or train on. Otherwise 0."""
+        roster = self.roster
+        return roster.size if is_past_a_job(roster.stage) and not roster.is_whole else 0
 
     # ---- In a generation
 
@@ -309,7 +308,11 @@ class _Decision:
         staying = [report for report in seats.values() if not report.leaves]
         failed = [report for report in staying if report.failure or report.is_lost]
         succeeded = [report for report in staying if report.fate == Fate.FINISHED]
-        is_short = len(seats) < roster.size and not self._only_passes_jobs()
+        # Without restarts, spares are held back until the script comes to its next job.
+        is_fillable = not self.terms.restarts and 0 < roster.size - len(seats) <= len(
+            self._spares()
+        )
+        is_short = len(seats) < roster.size and not is_fillable
         is_short |= any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
         is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
@@ -333,7 +336,7 @@ class _Decision:
             self._enter(
                 FAILING, "its ring cannot go on, though all lost workers have been replaced"
             )
-        elif is_live and not roster.is_whole:
+        elif (is_live or is_fillable) and not roster.is_whole:
             self._refill()
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
             newcomers = _hosts(self._fit(roster.spares))
@@ -355,10 +358,16 @@ class _Decision:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait
         return has_settled and self.terms.restarts > 0 and bool(self._fit(self.roster.spares))
 
+    def _spares(self) -> list[str]:
+        """Those that may take a seat now, best first. Past a `Job`, that is a restart."""
+        roster = self.roster
+        if is_past_a_job(roster.stage) and not self.terms.restarts:
+            return []
+        return sorted(self._fit(roster.spares), key=lambda agent: agent in roster.benched)
+
     def _refill(self) -> None:
         """A silent agent keeps its seat while its workers step, or no spare could take it."""
-        roster = self.roster
-        spares = sorted(self._fit(roster.spares), key=lambda agent: agent in roster.benched)
+        roster, spares = self.roster, self._spares()
         seats = roster.seats + [Seat()] * min(len(spares), self.wanted - len(roster.seats))
         for at, seat in enumerate(seats):
             seat = self._vacated(at, seat, has_a_spare=bool(spares))
@@ -379,7 +388,9 @@ class _Decision:
         roster, report, host = self.roster, self._report(seat), host_of(seat.agent)
         is_silent, is_unfinished = self._is_silent(seat), self._has_begun_the_end(seat)
         stands_in = seat.stands_in or is_silent
-        free = Seat(last_host=host, stands_in=stands_in, is_unfinished=is_unfinished)
+        free = Seat(
+            last_host=host, stands_in=stands_in, is_unfinished=is_unfinished, failure=report.failure
+        )
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
             if report.leaves and not (has_a_spare or self._has_enough()):
                 return seat  # The job may have to stop, and then this host's cause counts.
@@ -387,7 +398,7 @@ class _Decision:
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
             has_cut_an_export = report.is_cut_short and at == 0
             owed = _FAILED * has_cut_an_export if report.leaves else report.failure or _FAILED
-            return free._replace(owed=owed)
+            return free._replace(owed=owed, left_for=report.leaves)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
             return free._replace(owed=report.failure)
@@ -420,9 +431,9 @@ class _Decision:
         is_past = is_past_a_job(roster.stage)
         if is_past and (failure := _worst(map(self._failure_past_the_job, roster.seats))):
             self._fail(failure, "a worker failed after the last checkpoint")
-        elif is_past and self._has_run_to_its_end():
-            if reports[0].fate != Fate.FINISHED:
-                roster.tell(LACKS_RANK_0)
+        elif is_past and not self._owing():
+            if lost := self._unfinished():
+                roster.tell(succeeds_without(self._workers(lost)))
             self._end(Result.SUCCEEDED)
         elif roster.phase == CLOSING and not is_past and (not causes or self._has_enough()):
             codes = {seat: self._final_code(seat) for seat in roster.seats}
@@ -437,6 +448,8 @@ class _Decision:
             self._end(Result.HELD, "it has saved and paused")
         elif Cause.WARNING in causes:
             self._end(Result.INTERRUPTED, "its workers have quit on a warning")
+        elif is_past:
+            self._restart_past_a_job(reports, causes)
         elif self._may_start_again(reports):
             self._start_again(reports, causes)
 
@@ -447,12 +460,36 @@ class _Decision:
             return report.failure
         return seat.owed if seat.is_unfinished and not seat.agent else 0
 
-    def _has_run_to_its_end(self) -> bool:
-        """Scripts leave their export to rank 0, so that one is excused only if none may restart."""
+    def _unfinished(self) -> list[int]:
+        seats = enumerate(self.roster.seats)
+        return [at for at, seat in seats if self._report(seat).fate != Fate.FINISHED]
+
+    def _owing(self) -> list[int]:
+        """The seats without which the launch cannot succeed. Scripts export on rank 0."""
         seats = self.roster.seats
-        needed = [*seats[: bool(self.terms.restarts)], *filter(self._has_begun_the_end, seats)]
-        finished = [seat for seat in seats if self._report(seat).fate == Fate.FINISHED]
-        return bool(finished) and {*needed} <= {*finished}
+        return [at for at in self._unfinished() if at == 0 or self._has_begun_the_end(seats[at])]
+
+    def _restart_past_a_job(self, reports: list[Report], causes: Set[Cause]) -> None:
+        """All ranks start again, or none."""
+        roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
+        owing = [roster.seats[at] for at in self._owing()]
+        hosts = some_of(host_of(seat.agent) or seat.last_host for seat in owing)
+        why = f"its Job has ended and is saved, but the script of {hosts} did not run to its end"
+        causes = {*causes, *(seat.left_for for seat in owing if not seat.agent)} - {Cause.NONE}
+        failure = _worst(self._report(it).failure if it.agent else it.failure for it in owing)
+        self._forgive()
+        may_restart = roster.failures < terms.restarts and failure != BROKEN
+        if may_restart and len(fit) >= (self._fixed_size() or terms.min_hosts):
+            roster.failures += 1
+            roster.restart_count += any(report.has_formed for report in reports)
+            roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
+            roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")
+            self._start(fit)
+        elif causes or (may_restart and not failure):
+            self._stop(causes, why)
+        else:
+            name = " with a new --launch" if roster.claim.launch else ""
+            self._fail(failure or _FAILED, f"{why}. To finish it, run the command again{name}")
 
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)
@@ -475,18 +512,9 @@ class _Decision:
         is_signalled = any(report.leaves for report in reports)
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
-        if self._only_passes_jobs():  # Its empty seats are no loss.
-            has_lost_a_host = any(map(self._is_silent, roster.seats))
         roster.restart_count += any(r.has_formed or (r.failure and has_failed) for r in reports)
-        if time.time() - roster.started_at > FORGIVES_AFTER_SECONDS:
-            roster.failures, roster.suspects = 0, []
-        if is_past_a_job(roster.stage):
-            if not is_signalled and roster.seats[0].agent in self.present:
-                roster.reruns += 1
-                roster.benched = [*roster.benched, roster.seats[0].agent]
-            if roster.reruns > terms.restarts or not (terms.restarts or is_signalled):
-                self._fail(code, "its Job has ended, but rank 0 never came to the script's end")
-        elif has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
+        self._forgive()
+        if has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]
             why = f"it lost a worker on {_hosts(blamed)}" if blamed else "it lost a worker"
             if code == BROKEN or roster.failures >= terms.restarts:
@@ -501,20 +529,19 @@ class _Decision:
                 roster.tell(f"{_hosts(twice)} failed twice, and spares take over")
         return roster.phase != ENDED
 
+    def _forgive(self) -> None:
+        if time.time() - self.roster.started_at > FORGIVES_AFTER_SECONDS:
+            self.roster.failures, self.roster.suspects = 0, []
+
     def _start_again(self, reports: list[Report], causes: Set[Cause]) -> None:
         roster, least, fit = self.roster, self.terms.min_hosts, self._fit(self.roster.present)
         if self._has_enough():
             self._start(fit)
         elif causes:
-            # A requeue would put a drained host back to work.
-            result = Result.HELD if causes == {Cause.ORDER} else Result.INTERRUPTED
-            self._end(result, f"{len(fit)} hosts would be left, and it needs {least}")
+            self._stop(causes, f"{len(fit)} hosts would be left, and it needs {least}")
         elif any(report.has_given_up and report.failure for report in reports):
             failure = _worst(report.failure for report in reports)
             self._fail(failure, "the workers of too many hosts have used up their restarts")
-        elif is_past_a_job(roster.stage):
-            why = "a script was cut off after its Job, and too few hosts are left"
-            self._end(Result.INTERRUPTED, why)
         else:
             roster.seats, roster.roll_of_the_stop = [], roster.roll
             self._enter(GATHERING, f"{len(fit)} hosts are left, and it needs {least}")
@@ -526,6 +553,10 @@ class _Decision:
         if failed and not failed & absent and 0 < len(absent) <= len(reports) / 2:
             return absent
         return failed or self.sight.lost()
+
+    def _stop(self, causes: Set[Cause], why: str) -> None:
+        """A requeue would put a drained host back to work."""
+        self._end(Result.HELD if causes == {Cause.ORDER} else Result.INTERRUPTED, why)
 
     def _fail(self, failure: int, why: str) -> None:
         self.roster.failure = failure

@@ -22,7 +22,7 @@ from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
 from ringsum.launch.identity import Claim
 from ringsum.launch.printer import Printer
-from ringsum.launch.reasons import LACKS_RANK_0
+from ringsum.launch.reasons import succeeds_without
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
@@ -33,6 +33,10 @@ _ECHO_SECONDS = 1.0
 _FLEET_RESTARTS = 3
 _TIDIES = "_RINGSUM_TIDIES"
 """Has workers also remove other launchers' leftovers. From the lab, all would look dead."""
+_LACKS_RANK_0 = (
+    "the Job has ended and is saved, but rank 0's script did not run to its end. To finish it, run "
+    "the command again"
+)
 _OF_A_FLEET = ("per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch")
 
 
@@ -111,8 +115,8 @@ def run(
 
     When a worker of a `Job` or of `join` dies, the others go on, and it is restarted alone. A
     lockstep job is restarted whole. A worker that exits with 70 is never restarted. The exit code
-    is 0 if every worker's last run succeeded, or a `Job` confirmed its last checkpoint, and 75 if
-    a `Job` has paused. Otherwise it is that of the first to fail for good.
+    is 0 if every worker's last run succeeded, but for any other than rank 0 that a `Job` lost on
+    its way, and 75 if a `Job` has paused. Otherwise it is that of the first to fail for good.
 
     In a fleet, SIGTERM to one agent drains its host, and to all it saves and pauses the job. Every
     agent exits with the job's code, which is 75 for a pause. A host that leaves a job that goes on
@@ -180,10 +184,11 @@ def _run_here(
         local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
         if fleet.crew.has_succeeded and not heard:
-            if code:
-                printer("ringsum", "the job has succeeded without the workers that it lost", True)
             if fleet.crew.workers[0].returncode:
-                printer("ringsum", LACKS_RANK_0, True)
+                printer("ringsum", _LACKS_RANK_0, True)
+                return 1 if code in (0, LOST) else code
+            if lost := [worker.name for worker in fleet.crew.workers if worker.returncode]:
+                printer("ringsum", succeeds_without(lost), True)
             return 0
         if fleet.crew.is_paused:
             return LOST

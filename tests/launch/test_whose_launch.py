@@ -82,13 +82,15 @@ def test_an_agent_that_waits_for_its_own_launch_is_not_listed_as_a_spare(fleet):
 
 
 @pytest.mark.parametrize("was_drained", [False, True])
-def test_a_command_that_always_differs_may_return_after_a_reboot_but_not_a_drain(
+def test_a_hosts_next_stage_takes_no_seat_in_the_one_that_it_was_killed_or_drained_in(
     fleet, was_drained
 ):
-    _, gone = launch(fleet, "ab", "monday", are_own=True, launch="7")
+    _, gone = launch(fleet, "ab", "pretrain", are_own=True, launch="7")
     if was_drained:
         gone.workers[0].ask_to_stop = lambda: gone.workers[0].exit(143)
         fleet.drain(gone)
     gone.is_silent = True
-    (back,) = launch(fleet, "b", "tuesday", launch="7")
-    assert (back.code, fleet.training) == ((1, ["a"]) if was_drained else (None, [*"ab"]))
+    (back,) = launch(fleet, "b", "tune", are_own=True, launch="7")
+    assert (back.code, fleet.training) == (1, ["a"])
+    launch(fleet, "b", "pretrain", are_own=True, launch="7")
+    assert fleet.training == [*"ab"]

@@ -113,9 +113,6 @@ class _Decision:
         if self.sight.since_roll > limit and (silent := self.present - answered):
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
-            others = {*roster.waiting, *roster.draining}
-            lost = [it for it in silent - others if not self.reports.get(it, _UNHEARD).leaves]
-            roster.lost = sorted({*roster.lost, *map(host_of, lost)})
             roster.epoch += roster.phase in (CHANGING, PAUSING)  # The others' answers are old.
         seated = {seat.agent for seat in roster.seats}
         gone = {agent for agent, report in self.reports.items() if report.leaves} - seated
@@ -134,7 +131,6 @@ class _Decision:
                 roster.waiting.append(agent)
             elif roster.phase in (GATHERING, RUNNING):
                 roster.commands[host_of(agent)] = claim.command
-                roster.lost = [host for host in roster.lost if host != host_of(agent)]
 
     def _needs_a_roll_call(self, *, has_changed: bool) -> bool:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""

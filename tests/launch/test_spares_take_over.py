@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from open_bugs import given
 from staged_fleet import GRACE, fleet  # noqa: F401
 
@@ -13,6 +14,11 @@ def fails_from_now_on(worker, *, passes_an_ended_job=False):
         worker.exit(1)
 
     worker.script = script
+    worker.exit(1)
+
+
+def restart_slowly(worker):
+    worker.script, worker.hangs = lambda: None, True
     worker.exit(1)
 
 
@@ -66,6 +72,24 @@ def test_a_spare_replaces_a_host_whose_worker_stays_frozen(fleet):
     sick.workers[0].hangs = True
     fleet.wait(2 * GRACE)
     assert fleet.training == [*"acd"]
+
+
+def test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins(fleet):
+    _, sick, *_ = fleet.start("abc", "d")
+    restart_slowly(sick.workers[0])
+    fleet.wait(3600)
+    assert fleet.training == [*"acd"]
+
+
+@pytest.mark.parametrize(("spares", "seconds"), [("d", GRACE - 60), ("", GRACE + 600)])
+def test_a_slow_restart_keeps_its_seat_within_the_grace_or_without_a_spare(fleet, spares, seconds):
+    _, slow, *_ = fleet.start("abc", spares)
+    restart_slowly(worker := slow.workers[0])
+    fleet.wait(seconds)
+    worker.hangs = False
+    worker.join()
+    fleet.wait(120)
+    assert (fleet.training, worker.starts, fleet.roster.benched) == ([*"abc"], 2, [])
 
 
 def test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed(fleet):

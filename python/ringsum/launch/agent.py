@@ -163,7 +163,9 @@ class Agent:
         crew.tend()
         if crew.has_quit_on_a_warning:
             self._leave(Cause.WARNING)
-        idle = [it for it in crew.progress.in_rings if it.running and it.name in roster.idle]
+        is_a_spare = self._seat.restart_count > roster.restart_count
+        due = {it for it in crew.progress.starting if is_a_spare or it.starts > 1}
+        idle = [it for it in crew.progress.in_rings | due if it.running and it.name in roster.idle]
         self._idle_since = {worker: self._idle_since.get(worker, now) for worker in idle}
         if crew.is_stopping and roster.phase == RUNNING:
             crew.dismiss(0, self._hung())  # The ring has nothing more to get from them.

@@ -44,6 +44,11 @@ class Progress:
         return self.reporting(FORMED) - self.reporting(JOINING, CLOSED, FINISHED)
 
     @property
+    def starting(self) -> set[Process]:
+        """Those whose run has been in no ring, and is not joining one."""
+        return {*self._workers} - self.reporting(FORMED, JOINING) - {*self.finishers}
+
+    @property
     def left_behind(self) -> set[Process]:
         """Those that are still in the ring of one job, though others have come to the next."""
         early = {it for it, (_, stage) in self._entered.items() if stage + 2 <= self.stage}

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -87,6 +88,38 @@ def test_a_script_can_print_into_a_pipe_while_it_saves(tmp_path, output):
         launcher.terminate()
         launcher.wait(120)
     assert (tmp_path / "log").read_text() == "last words\n"
+
+
+def holds_the_output(launcher, script):
+    with suppress(OSError):
+        pipe = Path(f"/proc/{script.pid}/fd/1").readlink()
+        return pipe in map(Path.readlink, Path(f"/proc/{launcher.pid}/fd").iterdir())
+
+
+def kill_the_tee(launcher, script):
+    until(lambda: holds_the_output(launcher, script))
+    (tee,) = (each for each in script.parent().children() if each != script)
+    tee.terminate()
+    until(lambda: has_ended(tee.pid))
+
+
+def test_a_script_can_print_though_a_scheduler_signals_its_tee_before_the_launcher(tmp_path):
+    front = """echo 'print("last words"); open("printed", "w")' >> train.py; "$@" | tee log"""
+    with training(tmp_path, front) as (launcher, script):
+        until(lambda: holds_the_output(launcher, script))
+        launcher.send_signal(signal.SIGSTOP)
+        kill_the_tee(launcher, script)
+        script.terminate()
+        (tmp_path / "go").touch()
+        until(lambda: has_ended(script.pid))
+    assert (tmp_path / "printed").exists()
+
+
+def test_the_launcher_lets_go_of_a_pipe_whose_reader_has_died_with_no_signal_to_follow(tmp_path):
+    with training(tmp_path, '"$@" | tee log') as (launcher, script):
+        kill_the_tee(launcher, script)
+        until(lambda: holds_the_output(launcher, script) is False)
+        assert not has_ended(script.pid)
 
 
 @pytest.mark.parametrize("line", ['said=$("$@")', 'mkfifo pipe; cat < pipe & "$@" > pipe'])

@@ -23,7 +23,7 @@ import psutil
 
 from ringsum.core.errors import Error
 from ringsum.core.reporting import JOINED
-from ringsum.launch import janitor, scratch
+from ringsum.launch import janitor, pipelines, scratch
 
 OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
@@ -32,6 +32,7 @@ _GRACE_SECONDS = 3.0
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LOOK_EVERY_SECONDS = 0.02
+_TENDS_PIPES_EVERY_SECONDS = 2.0
 _LONGEST_LINE_BYTES = _LARGEST_PIPE_BYTES = 1 << 20
 
 
@@ -51,6 +52,11 @@ class Child:
         self.outlets: list[int] = []
         self._reports = reports
         self._is_stopping = False
+        self._own_pipes = {
+            pipelines.name_of(it.fileno()) for it in (popen.stdout, popen.stderr) if it
+        }
+        self._scripts: set[int] = set()
+        self._held: list[pipelines.Outlet] = []
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -64,7 +70,7 @@ class Child:
         members = {*self._members()}
         savers = {pid for pid in members if _handles(pid, signal.SIGTERM)}.union(self._joined())
         # As `tee`, which must outlive a script that prints while it saves. It ends with its input.
-        readers = _readers_of(savers, members - savers)
+        readers = pipelines.readers_of(savers, members - savers)
         if readers or _LOADER in self._names().values():
             _send(signal.SIGTERM, sorted(members - readers))
         else:
@@ -80,6 +86,24 @@ class Child:
                 if output.is_fifo():
                     self.outlets.append(outlet := os.open(output, os.O_RDONLY | os.O_NONBLOCK))
                     fcntl.fcntl(outlet, fcntl.F_SETPIPE_SZ, _LARGEST_PIPE_BYTES)
+
+    def tend_pipes(self) -> None:
+        """Holds the pipes that a script prints into, from its `join` on."""
+        new = {*self._joined()} - self._scripts
+        self._scripts |= new
+        if pipelines.outputs_of(new) - self._own_pipes:
+            for reader in pipelines.readers_of(new, {*self._members()} - new):
+                with suppress(OSError):
+                    self._held.append(pipelines.Outlet(reader))
+        for outlet in [it for it in self._held if it.has_served()]:
+            self._held.remove(outlet)
+            outlet.close()
+
+    def close(self) -> None:
+        for descriptor in (self.lifeline, *self.outlets):
+            os.close(descriptor)
+        for outlet in self._held:
+            outlet.close()
 
     def warn(self, number: int) -> bool:
         _send(number, handlers := self.handlers_of(number))
@@ -158,20 +182,6 @@ def _handles(pid: int, number: int) -> bool:
         caught = Path(f"/proc/{pid}/status").read_bytes().rpartition(b"SigCgt:")[2].split()[0]
         return bool(int(caught, 16) >> (number - 1) & 1)
     return False
-
-
-def _readers_of(writers: set[int], others: set[int]) -> set[int]:
-    """Those of `others` that come later in a pipeline."""
-    pipes = {_pipe(pid, descriptor) for pid in writers for descriptor in (1, 2)} - {None}
-    readers = {pid for pid in others if _pipe(pid, 0) in pipes}
-    return readers and readers | _readers_of(readers, others - readers)
-
-
-def _pipe(pid: int, descriptor: int) -> str | None:
-    with suppress(OSError):
-        if (target := os.readlink(f"/proc/{pid}/fd/{descriptor}")).startswith("pipe:"):
-            return target
-    return None
 
 
 def _is_in_group(pid: int, group: int) -> bool:
@@ -277,11 +287,17 @@ class Supervisor:
         self._claim.close()
 
     def _serve(self) -> None:
+        tended_at = time.monotonic()
         while True:
-            for key, _ in self._selector.select():
+            for key, _ in self._selector.select(_TENDS_PIPES_EVERY_SECONDS):
                 if key.fd == self._closing:
                     return
                 key.data()
+            if time.monotonic() - tended_at >= _TENDS_PIPES_EVERY_SECONDS:
+                for child in (it for it in self._children if not it.ended.is_set()):
+                    with suppress(OSError):
+                        child.tend_pipes()
+                tended_at = time.monotonic()
 
     def _relay(self, pipe: "_Pipe") -> None:
         if not pipe.file.closed and pipe.read() == b"":
@@ -301,8 +317,7 @@ class Supervisor:
             return
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
-        for descriptor in (child.lifeline, *child.outlets):
-            os.close(descriptor)
+        child.close()
         self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)

@@ -155,6 +155,8 @@ def test_an_agent_with_other_options_or_another_secret_is_refused_and_harms_noth
         ("-n2 --hosts=2", "give -n"),
         ("-n2 --per-host=2", "--per-host goes only with --hosts"),
         ("--hosts=2 --min-hosts=3", "cannot be more"),
+        ("--hosts=2 --names=n[1-2", "cannot have n[1-2"),
+        ("--hosts=2 --names=n[2-1]", "cannot count down"),
         ("--hosts=2", "needs RINGSUM_COORDINATOR"),
     ],
 )

@@ -16,9 +16,13 @@ def expand(names: str) -> list[str]:
     found = []
     for name in re.findall(r"(?:\[[^]]*\]|[^,\s])+", names):
         if not (match := re.search(r"\[(\d+(-\d+)?(,\d+(-\d+)?)*)\]", name)):
+            if "[" in name or "]" in name:
+                raise ValueError(f"cannot have {name}")
             found.append(name)
             continue
         for first, _, last in (span.partition("-") for span in match[1].split(",")):
+            if int(last or first) < int(first):
+                raise ValueError(f"cannot count down, as {name} does")
             for number in range(int(first), int(last or first) + 1):
                 found += expand(name.replace(match[0], str(number).zfill(len(first)), 1))
     return found

@@ -148,11 +148,18 @@ def run(
             wait=wait,
             lost_after=lost_after,
             claim=Claim(shape, launch, f"{digest:08x}", *slurm),
-            names=frozenset(expand(names)),
+            names=_expected(names),
             is_requeued=is_restart(),
         )
         name = host or socket.gethostname()
         raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))
+
+
+def _expected(names: str) -> frozenset[str]:
+    try:
+        return frozenset(expand(names))
+    except ValueError as error:
+        raise typer.BadParameter(f"--names {error}. Write them as in a,n[1-8]") from None
 
 
 def _run_here(

@@ -2,7 +2,6 @@
 
 import signal
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 from ringsum.tools.cli import orders

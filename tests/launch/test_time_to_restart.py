@@ -44,3 +44,14 @@ def seconds_to_the_next_step(folder, workers, victim, sign, reaction):
 @pytest.mark.parametrize(("victim", "reaction"), [("w0", "raises"), ("w2", "hangs")])
 def test_a_job_steps_again_within_five_seconds_of_a_loss(tmp_path, victim, sign, reaction):
     assert 0 < seconds_to_the_next_step(tmp_path, 4, victim, sign, reaction) < 5
+
+
+def test_a_restart_does_not_wait_for_the_last_words_of_a_frozen_worker(tmp_path):
+    launcher = """
+import ringsum.launch.crew as crew, ringsum.tools.cli
+crew._LAST_WORDS_SECONDS = crew._WATCHDOG_SECONDS = 600
+ringsum.tools.cli.main()
+"""
+    script = [sys.executable, "-c", SCRIPT, "w2", "SIGSTOP", "hangs", str(PATIENCE)]
+    command = [sys.executable, "-c", launcher, "run", "-n3", "--restarts=1", *script]
+    subprocess.run(command, cwd=tmp_path, check=True, timeout=90)

@@ -296,7 +296,8 @@ class Crew:
         if worker.returncode:
             self._fallen.append(worker)
         if worker.returncode == LOST and self.is_all_of_the_job:
-            self._lose(_WATCHDOG_SECONDS)
+            can_any_speak = not all(it.is_frozen() for it in self._waiting)
+            self._lose(_WATCHDOG_SECONDS * can_any_speak)
         if cause := self._cause():
             self.code = _as_a_shell_gives(cause.returncode or 0)
 

@@ -95,6 +95,9 @@ class Process:
     def handles(self, number: int) -> bool:
         return bool(self._child and self._child.handlers_of(number))
 
+    def is_frozen(self) -> bool:
+        return bool(self._child and self._child.is_frozen())
+
     def pause(self) -> None:
         self.signal(signal.SIGSTOP)
 

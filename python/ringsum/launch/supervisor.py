@@ -113,6 +113,10 @@ class Child:
         """Among those that have joined the job, or before then among all."""
         return [pid for pid in self._joined() or self._members() if _handles(pid, number)]
 
+    def is_frozen(self) -> bool:
+        """Whether a signal has stopped all its processes that have joined the job."""
+        return {*map(_state, self._joined())} == {b"T"}
+
     def watch_a_survivor(self) -> int | None:
         """Once the command has ended: a descriptor for the end of a process that prolongs it."""
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
@@ -166,9 +170,14 @@ def _watch(pid: int) -> int:
 
 
 def _is_alive(pid: int) -> bool:
+    return _state(pid) != b"Z"
+
+
+def _state(pid: int) -> bytes:
+    """The kernel's letter for it. One that has gone counts as a zombie."""
     with suppress(OSError):
-        return not Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"Z")
-    return False
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2][:1]
+    return b"Z"
 
 
 def _send(number: int, pids: Sequence[int]) -> None:

@@ -1,6 +1,6 @@
 # A finished job's rerun fails
 
-**Partly fixed.** Running a script again for its export had caused it.
+**Fixed.** Running a script again for its export had caused it.
 
 **Found by.** An independent attack on that fix, with real processes.
 
@@ -8,9 +8,8 @@
 
 **Cause.** Each generation had the size of the hosts that were left.
 
-**Fix.** A rerun keeps the last size, with empty seats, until the script comes to a job that has not ended. **It stays open** for a script that first makes a process group of all ranks, which then waits for the missing ones until PyTorch's timeout.
-Such a worker cannot be restarted alone either, so give it `--restarts 0`, with which a rank 0 that was lost in training causes no rerun.
+**Fix.** [The rule for what follows a `Job`](../what-follows-a-job.md) starts all ranks again, or none. A first fix kept the size and left seats empty, for which a process group then waited.
 
-**Cost.** One more restart if a later job follows.
+**Cost.** Without a spare, the export waits for a requeue or a resume.
 
-**Test.** `test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers`. `test_a_rerun_has_every_rank_that_a_process_group_would_wait_for` is expected to fail.
+**Test.** `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`.

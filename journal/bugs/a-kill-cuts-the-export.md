@@ -8,8 +8,8 @@
 
 **Cause.** Its agent had yet to report that end, so it passed for a host that was lost in training.
 
-**Fix.** Only a seat that was already silent when the end was first stated is excused, and rank 0's never is.
+**Fix.** Rank 0's seat is never excused. A first fix also ran the script again for any host that was lost in a `Job`'s last seconds. That guess went with [the rerun](../what-follows-a-job.md), so [another rank's part can be missing](a-rerun-lacks-a-ranks-part.md).
 
-**Cost.** The script runs again if any host is lost in a `Job`'s last seconds.
+**Cost.** None.
 
-**Test.** `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`.
+**Test.** `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0`.

@@ -1,6 +1,6 @@
 # A lost rank 0 exports nothing, and the job succeeds
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by.** A reading of the rules.
 
@@ -8,9 +8,8 @@
 
 **Cause.** Any worker that a `Job` had lost was excused.
 
-**Fix.** Rank 0 is restarted even after the `Job`'s end, and a fleet runs the script again. **It stays open** with `--restarts 0`, and under `run -n` once the restarts are used up: the job succeeds, as `run --help` says, with a line that names what is missing.
-A first fix started rank 0 once more even then. An independent attack lost all checkpoints by that, with a script that clears its folder at its start, so it was undone.
+**Fix.** [The rule for what follows a `Job`](../what-follows-a-job.md) never excuses rank 0. A first fix started it once more even with `--restarts 0`, and lost the checkpoints of a script that clears its folder. A second succeeded with a warning.
 
-**Cost.** What follows a `Job` may run twice.
+**Cost.** Such a launch no longer gives 0, as 0.2.0's help said that it would.
 
-**Test.** `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`. `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` is expected to fail.
+**Test.** `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0`, `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export`.

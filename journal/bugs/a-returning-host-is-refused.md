@@ -1,6 +1,6 @@
 # A returning host is refused
 
-**Fixed.** [The launcher's redesign](../stated-reasons.md) had caused it.
+**Open.** [The launcher's redesign](../stated-reasons.md) had caused it.
 
 **Found by.** An independent attack on that, with real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A host had one command in a launch.
 
-**Fix.** It may return with another if its last agent died without leaving, all hosts' commands differ, and no earlier stage had that name. Otherwise it could be a stage of another command, and is still refused.
+**Fix.** None. To admit another command of a lost host [mixed two stages](a-next-stage-enters-the-last.md), which is worse, and was undone. Nothing tells the two cases apart. The refusal says to let the script make such names.
 
 **Cost.** None.
 
-**Test.** `test_a_command_that_always_differs_may_return_after_a_reboot_but_not_a_drain`.
+**Test.** `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` is expected to fail.

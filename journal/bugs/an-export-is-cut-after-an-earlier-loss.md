@@ -6,8 +6,8 @@ Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the 
 
 **Cause.** `is_past_its_job` wants every seat finished, and counts the silent one.
 
-**Fix.** A seat that falls free keeps the word that its script was cut off. A spare then runs the script there, or else all do again.
+**Fix.** A seat that falls free keeps the word that its script was cut off. A spare then runs the script there, or else [the launch stops](../what-follows-a-job.md).
 
 **Cost.** None.
 
-**Test.** `test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again`.
+**Test.** `test_an_export_that_is_cut_off_after_an_earlier_loss_is_left_to_the_resume`.

@@ -6,8 +6,8 @@
 
 **Cause.** The launcher signalled the whole process group.
 
-**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. A shell that captures the output cannot be spared, since it would run its next command. So at the signal the launcher also opens the script's pipes for reading, and enlarges them to a megabyte (`test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output`). A script that prints more then waits. **It stays open** for a line that is printed between a scheduler's signal to the reader and its signal to the launcher.
+**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. A shell that captures the output cannot be spared, since it would run its next command. So at the signal the launcher also opens the script's pipes for reading, and enlarges them to a megabyte (`test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output`). A script that prints more then waits. A scheduler may signal `tee` before the launcher, so the launcher holds that pipe from at most 2 s after the script's `join` until 5 s after the reader's end.
 
-**Cost.** None.
+**Cost.** After `| head`, a script gets its error up to 8 s later.
 
-**Test.** `test_a_script_can_print_into_a_pipe_while_it_saves`.
+**Test.** `test_a_script_can_print_into_a_pipe_while_it_saves`, `test_a_script_can_print_though_a_scheduler_signals_its_tee_before_the_launcher`.

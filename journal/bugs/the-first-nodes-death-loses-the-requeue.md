@@ -1,6 +1,6 @@
 # The first node's death loses the log and the requeue
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by.** A reading of the documents.
 

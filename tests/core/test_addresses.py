@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 import ringsum
+from open_bugs import given, is_open
 from ringsum.lab.network import Network
 from ringsum.lab.topology import Topology
 from ringsum.tools.watch import Observer
@@ -149,13 +150,36 @@ def test_a_worker_sends_from_the_address_that_it_listens_on(hosts):
         assert f"sent from {address}\n" in text
 
 
-def test_a_path_that_drops_only_large_packets_is_named(hosts):
+def narrow_the_path_to_w2(hosts):
     rules = [
         "add table ip narrow",
         "add chain ip narrow in { type filter hook prerouting priority 0; }",
         "add rule ip narrow in meta length > 1300 drop",
     ]
     hosts.namespace("w2").run(["nft", "-f", "-"], rules)
+
+
+@is_open("poor-messages")
+def test_a_path_that_narrows_after_the_first_step_is_named(hosts, tmp_path):
+    script = f"""
+import logging, os, time, numpy as np, ringsum
+logging.basicConfig()
+with ringsum.join({{"w": (1000, 1000)}}) as ring:
+    for _ in range(2):
+        ring.allreduce({{"w": np.ones((1000, 1000), np.float32)}})
+        print("stepped", flush=True)
+        while not os.path.exists("{tmp_path}/narrow"):
+            time.sleep(0.1)
+"""
+    workers = [hosts.start(name, ("-c", script), step_timeout=10) for name in NAMES]
+    given(all("stepped\n" in worker.stdout for worker in workers), "all have stepped")
+    narrow_the_path_to_w2(hosts)
+    (tmp_path / "narrow").touch()
+    assert "MTU" in "".join(outputs(workers))
+
+
+def test_a_path_that_drops_only_large_packets_is_named(hosts):
+    narrow_the_path_to_w2(hosts)
     workers = [hosts.start(name, step_timeout=10, join_timeout=15) for name in NAMES]
     said = "".join(outputs(workers))
     assert "small packets have reached w2, but no large one has. This card's MTU is" in said

@@ -1,7 +1,11 @@
 """What the launcher is known to get wrong."""
 
-from open_bugs import is_open
+import subprocess
+from pathlib import Path
+
+from open_bugs import given, is_open
 from staged_fleet import fleet  # noqa: F401
+from test_ends_of_scripts import end
 from test_whose_launch import launch
 
 
@@ -11,3 +15,26 @@ def test_a_host_may_return_after_a_reboot_with_another_date_in_its_command(fleet
     gone.is_silent = True
     launch(fleet, "b", "tuesday", launch="7")
     assert fleet.training == [*"ab"]
+
+
+@is_open("a-rerun-lacks-a-ranks-part")
+def test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job(fleet):
+    *_, lost = fleet.start("abc")
+    lost.is_silent = True
+    fleet.wait(60)
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert fleet.result() != 0
+
+
+@is_open("a-pause-can-look-like-a-failure")
+def test_the_batch_script_does_not_leave_a_paused_job_as_failed(tmp_path):
+    (tmp_path / "fleet.env").write_text("""
+srun() { return 75; }
+ringsum() { : > asked; return 76; }
+scontrol() { : > held; }
+""")
+    script = Path(__file__).parents[2] / "examples" / "fleet" / "job.sbatch"
+    code = subprocess.run(["bash", script], cwd=tmp_path).returncode
+    given((tmp_path / "asked").exists(), "the script has asked for the result")
+    assert code == 0 or (tmp_path / "held").exists()

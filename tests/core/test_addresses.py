@@ -10,7 +10,6 @@ from contextlib import ExitStack, closing
 
 import pytest
 import ringsum
-from open_bugs import given, is_open
 from ringsum.lab.network import Network
 from ringsum.lab.topology import Topology
 from ringsum.tools.watch import Observer
@@ -159,20 +158,20 @@ def narrow_the_path_to_w2(hosts):
     hosts.namespace("w2").run(["nft", "-f", "-"], rules)
 
 
-@is_open("poor-messages")
 def test_a_path_that_narrows_after_the_first_step_is_named(hosts, tmp_path):
     script = f"""
 import logging, os, time, numpy as np, ringsum
 logging.basicConfig()
 with ringsum.join({{"w": (1000, 1000)}}) as ring:
-    for _ in range(2):
-        ring.allreduce({{"w": np.ones((1000, 1000), np.float32)}})
-        print("stepped", flush=True)
-        while not os.path.exists("{tmp_path}/narrow"):
-            time.sleep(0.1)
+    for _ in range(10):
+        ring.allreduce(gradient := {{"w": np.random.rand(1000, 1000).astype(np.float32)}})
+    print("stepped", flush=True)
+    while not os.path.exists("{tmp_path}/narrow"):
+        time.sleep(0.1)
+    ring.allreduce(gradient)
 """
     workers = [hosts.start(name, ("-c", script), step_timeout=10) for name in NAMES]
-    given(all("stepped\n" in worker.stdout for worker in workers), "all have stepped")
+    assert all("stepped\n" in worker.stdout for worker in workers)
     narrow_the_path_to_w2(hosts)
     (tmp_path / "narrow").touch()
     assert "MTU" in "".join(outputs(workers))

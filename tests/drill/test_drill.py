@@ -58,6 +58,18 @@ def test_an_undeclared_average_that_only_a_score_shows_is_found(project):
     assert "loss first" not in said and "At the end" not in said
 
 
+def test_an_undeclared_counter_that_only_stops_the_job_is_found(project):
+    script = """
+import itertools, torch
+from ringsum.torch import Batches, Job
+model, count = torch.nn.Linear(2, 1), itertools.count(1)
+job = Job(model, torch.optim.SGD(model.parameters(), 0.01), checkpoints="exp")
+job.every(lambda: job.stop() if next(count) == 6 else None, steps=1)
+job.run(lambda x: model(x).square().mean(), Batches(torch.ones(64, 2), 2), steps=50)
+"""
+    assert "the last step" in drill(project, "--steps=20", "-n1", *TRAIN, script=script)
+
+
 def test_a_script_with_its_own_loop_or_a_former_option_is_told_its_upgrade_step(project):
     script = "import ringsum\nringsum.join({'weight': (8,)})\nwhile True: pass"
     assert "uses ringsum.torch.Job" in drill(project, *TRAIN, script=script)

@@ -20,8 +20,9 @@ _OF_THE_RUN = {"ringsum", "saved", "tags", "resumed", "warning"}
 
 
 class Drill:
-    def __init__(self, folder: str, log: str, steps: int) -> None:
+    def __init__(self, folder: str, log: str, steps: int, halfway: int) -> None:
         self.folder, self._log, self._steps = folder, Path(log), steps
+        self._halfway = halfway
         self.made = np.zeros(1, np.int64)
         """Steps so far. It is part of the state, since a job need not start at step 0."""
 
@@ -32,7 +33,7 @@ class Drill:
 
     def after_step(self, job: "Job") -> None:
         self.made += 1
-        if self.made == self._steps // 2 | 1:  # Odd, so that few periods have just come round.
+        if self.made == self._halfway:
             job.save("(halfway)")
         if self.made == self._steps:
             job.stop()

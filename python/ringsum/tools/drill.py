@@ -47,11 +47,12 @@ class Trial:
         say: Callable[[str], None],
     ) -> None:
         self._command, self._scratch, self._ignored, self._say = command, scratch, {*ignored}, say
-        self._runs = self._steps = self.resumed_at = 0
+        self._runs = self._limit = self._steps = self.resumed_at = 0
         (scratch / "tmp").mkdir()
 
     def unbroken(self, steps: int) -> Outcome:
-        self._steps = steps
+        """A shorter job is run again for its own middle, and must still end by itself."""
+        self._steps, self._limit = steps, max(steps, self._limit)
         outcome = self._run(f"an unbroken run of {steps} steps")
         if outcome.steps_made < _FEWEST_STEPS:
             raise Error(
@@ -80,7 +81,8 @@ class Trial:
         self._say(f"Running {title}.")
         self._runs += 1
         log, output = (self._scratch / f"run-{self._runs}.{kind}" for kind in ("jsonl", "txt"))
-        orders = {"folder": self._folder.location, "log": str(log), "steps": self._steps}
+        orders = {"folder": self._folder.location, "log": str(log), "steps": self._limit}
+        orders["halfway"] = self._steps // 2 | 1  # Odd, so that few periods have just come round.
         environment = os.environ | {
             DRILL: json.dumps(orders),
             DRILL_AWAITS_A_JOB: "1",

@@ -43,6 +43,12 @@ def test_replicas_may_have_their_ranks_from_one_launch(size: str, grade: str) ->
     assert grades(command("doctor", "--processes=8", WORLD_SIZE=size).stdout)["replica"] == grade
 
 
+def test_all_of_a_hosts_workers_share_its_memory_and_its_room(tmp_path: Path) -> None:
+    env = {"LOCAL_WORLD_SIZE": str(10**9), "RINGSUM_STATE_DIR": str(tmp_path)}
+    found = grades(command("doctor", "--values=1e6", **env).stdout)
+    assert found["memory"] == found["residual"] == "failed"
+
+
 def test_the_machine_is_checked_even_without_a_coordinator() -> None:
     done = command("doctor", "--values=1e6")
     assert done.returncode == 0

@@ -1,5 +1,6 @@
 """`ringsum doctor`: finds, before a job, what would stop it or slow it."""
 
+import os
 from typing import Annotated
 
 import typer
@@ -49,13 +50,15 @@ def doctor(
         raise typer.BadParameter("a rehearsal needs one", param_hint="--coordinator")
     observer = None if coordinator is None else options.observer(coordinator, job)
     count = None if values is None else int(values)
+    local = os.environ.get("LOCAL_WORLD_SIZE", "")
+    per_host = max(1, int(local) // (processes or 1)) if local.isdigit() else 1
     checks = [
         *network.checks(observer, count),
         machine.retransmission(),
         machine.descriptors(workers),
-        machine.memory(count, workers, state_bytes, bool(processes)),
+        machine.memory(count, workers, state_bytes, bool(processes), per_host),
         *([machine.replica(processes)] if processes else []),
-        residuals.room(count),
+        residuals.room(count and count * per_host),
         *residuals.planted(),
         *residuals.leftovers(),
         machine.simd(),

@@ -37,7 +37,11 @@ def descriptors(workers: int) -> Check:
 
 
 def memory(
-    values: int | None, workers: int, state: float | None, is_replica: bool = False
+    values: int | None,
+    workers: int,
+    state: float | None,
+    is_replica: bool = False,
+    per_host: int = 1,
 ) -> Check:
     free = _free_memory()
     if values is None:
@@ -48,7 +52,8 @@ def memory(
         f"besides its gradient, a worker needs {decimal(needed.usual)}, and up to "
         f"{decimal(needed.peak)} through faults and restarts; {decimal(free)} is free"
     )
-    if needed.peak <= free:
+    found += f" for this host's {per_host} workers" if per_host > 1 else ""
+    if per_host * needed.peak <= free:
         return Check("memory", Grade.OK, found)
     return Check("memory", Grade.FAILED, found, "Free some, or raise this container's limit.")
 

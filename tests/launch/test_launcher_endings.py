@@ -118,6 +118,12 @@ def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
         assert launcher.wait(120) == 3
 
 
+def test_a_launcher_outlives_the_removal_of_its_folder(tmp_path):
+    script = f'[ -e failed ] || rm -r "$_RINGSUM_REPORTS"; {FAILS_ONCE}'
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        assert launcher.wait(120) == 0
+
+
 def test_a_full_log_does_not_end_the_job(tmp_path):
     with (
         open("/dev/full", "w") as log,

@@ -21,6 +21,7 @@ class Progress:
         """How many of the script's jobs have had a ring."""
         self.joiners: set[Process] = set()
         self._workers, self._folder = workers, folder
+        self._files: set[str] = set()
         self._past: dict[Process, int] = {}
         """The generation's stage when each was last seen past a `Job`, in any run."""
         self._entered: dict[Process, tuple[int, int]] = {}
@@ -58,8 +59,19 @@ class Progress:
         return (self._folder / word).exists()
 
     def reporting(self, *words: str) -> set[Process]:
-        files = set(os.listdir(self._folder))
+        files = self._list()
         return {it for it in self._workers for word in words if f"{word}{it.name}" in files}
+
+    def _list(self) -> set[str]:
+        """logind empties /dev/shm at a logout. No worker would report these words again."""
+        try:
+            self._files = set(os.listdir(self._folder))
+        except FileNotFoundError:
+            self._folder.mkdir(0o700, exist_ok=True)
+            for name in self._files:
+                if name.startswith((FORMED, reporting.LOCKSTEP)):
+                    (self._folder / name).touch()
+        return self._files
 
     def read(self, workers: Collection[Process]) -> None:
         """Call it for those that run, and once after each run has ended."""

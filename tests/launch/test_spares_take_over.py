@@ -118,6 +118,26 @@ def test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again(fleet):
     assert fleet.training == [*"cd"]
 
 
+def drain_and_get_stuck(fleet, has_gone_on):
+    *staying, leaving = fleet.stepping
+    for worker in staying:
+        worker.hangs = not has_gone_on
+    leaving.ask_to_stop = lambda: leaving.exit(143)
+    fleet.drain(leaving.host)
+    fleet.wait(5)
+    for worker in staying:
+        worker.hangs = True
+        worker.report("stuck", holds=True)
+    fleet.wait(60)
+
+
+@pytest.mark.parametrize("has_gone_on", [False, True])
+def test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain(fleet, has_gone_on):
+    fleet.start("abc")
+    drain_and_get_stuck(fleet, has_gone_on)
+    assert (fleet.roster.generation, fleet.roster.failures) == (not has_gone_on, 0)
+
+
 def test_a_spare_that_was_killed_leaves_the_list(fleet):
     *_, spare = fleet.start("ab", "c")
     spare.is_silent = True

@@ -97,6 +97,8 @@ class Seat(NamedTuple):
     left_for: Cause = Cause.NONE
     failure: int = 0
     """Why it last fell free, as its agent stated that."""
+    is_missed: bool = False
+    """Its workers have left for good, and no ring has yet been seen to go on without them."""
     is_unfinished: bool = False
     """An earlier host was cut off here in what the script does after its `Job`."""
 

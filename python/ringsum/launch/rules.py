@@ -329,9 +329,7 @@ class _Decision:
         elif not is_live and (failed or is_short):
             self._enter(FAILING)
         elif is_live and self._needs_a_resume():
-            self._enter(
-                FAILING, "its ring cannot go on, though all lost workers have been replaced"
-            )
+            self._enter(FAILING, "its ring cannot go on, and its lost workers will not be back")
         elif (is_live or is_fillable) and not roster.is_whole:
             self._refill()
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
@@ -343,12 +341,15 @@ class _Decision:
 
     def _needs_a_resume(self) -> bool:
         """A ring waits for lost members that might be going on without it. Only agents know that
-        those will not be back, since new workers have their names."""
+        those will not be back, since they have left, or new workers have their names."""
         seats = self.roster.seats
         reports = [self._report(seat) for seat in seats if seat.agent in self.present]
-        is_hopeless = len(reports) == len(seats) and all(report.is_stuck for report in reports)
+        missed = sum(seat.is_missed and not seat.agent for seat in seats)
+        is_hopeless = len(reports) + missed == len(seats) and all(it.is_stuck for it in reports)
         may_restart = self.roster.failures < self.terms.restarts
-        return is_hopeless and may_restart and any(report.has_a_newcomer for report in reports)
+        return (
+            is_hopeless and may_restart and (missed > 0 or any(it.has_a_newcomer for it in reports))
+        )
 
     def _may_restart_to_grow(self) -> bool:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait
@@ -367,6 +368,8 @@ class _Decision:
         seats = roster.seats + [Seat()] * min(len(spares), self.wanted - len(roster.seats))
         for at, seat in enumerate(seats):
             seat = self._vacated(at, seat, has_a_spare=bool(spares))
+            if seat.is_missed and (members := self.sight.stepping()):
+                seat = seat._replace(is_missed=bool(members & self._workers([at])))
             if spares and not seat.agent:
                 spares.remove(spare := min(spares, key=lambda it: host_of(it) != seat.last_host))
                 count = max(seat.restart_count, roster.restart_count) + 1
@@ -394,7 +397,7 @@ class _Decision:
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
             has_cut_an_export = report.is_cut_short and at == 0
             owed = _FAILED * has_cut_an_export if report.leaves else report.failure or _FAILED
-            return free._replace(owed=owed, left_for=report.leaves)
+            return free._replace(owed=owed, left_for=report.leaves, is_missed=not stands_in)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
             return free._replace(owed=report.failure)

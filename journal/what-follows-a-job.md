@@ -14,5 +14,5 @@ lacking, the launch ends with a code other than 0, and says that the same comman
 | Excuse rank 0 too, as 0.2.0 did | Slurm shows COMPLETED, and there is no model. |
 | A host that has finished runs the lost rank next (not built) | A process group waits just the same. |
 
-**Cost.** A `Job` that has lost rank 0 for good no longer gives 0, even if its script does nothing more. Nor does one whose script is cut off after its `Job` with no spare at hand. A fleet then gives 75, which the batch script requeues unless a drain
-was the cause. With no restart left, which is the default of `run -n`, the launch fails. A resume on fewer hosts can still be refused by a script that depends on their number, as at any other step.
+**Cost.** A `Job` that has lost rank 0 for good no longer gives 0, even if its script does nothing more. Nor does one whose script is cut off after its `Job` with no spare at hand. A fleet then gives 75, which the batch script requeues. That may use a drained host again, as any requeue may.
+To hold the job instead failed seeds 140 and 160 of the rules' random test. With no restart left, which is the default of `run -n`, the launch fails. A resume on fewer hosts can still be refused by a script that depends on their number, as at any other step.

@@ -484,7 +484,9 @@ class _Decision:
             roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
             roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")
             self._start(fit)
-        elif causes or (may_restart and not failure):
+        elif may_restart and not failure:
+            self._end(Result.INTERRUPTED, why)
+        elif causes:
             self._stop(causes, why)
         else:
             name = " with a new --launch" if roster.claim.launch else ""

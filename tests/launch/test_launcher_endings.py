@@ -119,7 +119,8 @@ def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
 
 
 def test_a_launcher_outlives_the_removal_of_its_folder(tmp_path):
-    script = f'[ -e failed ] || rm -r "$_RINGSUM_REPORTS"; {FAILS_ONCE}'
+    wipe = 'F=$_RINGSUM_REPORTS; until [ -s "$F/job.json" ]; do sleep 0.1; done; rm -r "$F"'
+    script = f"[ -e failed ] || ({wipe}); {FAILS_ONCE}"
     with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
         assert launcher.wait(120) == 0
 

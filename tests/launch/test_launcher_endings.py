@@ -118,6 +118,13 @@ def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
         assert launcher.wait(120) == 3
 
 
+def test_a_launcher_outlives_the_removal_of_its_folder(tmp_path):
+    wipe = 'F=$_RINGSUM_REPORTS; until [ -s "$F/job.json" ]; do sleep 0.1; done; rm -r "$F"'
+    script = f"[ -e failed ] || ({wipe}); {FAILS_ONCE}"
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        assert launcher.wait(120) == 0
+
+
 def test_a_full_log_does_not_end_the_job(tmp_path):
     with (
         open("/dev/full", "w") as log,
@@ -152,22 +159,25 @@ def words_of(process: psutil.Process) -> list[str]:
 
 
 @pytest.mark.parametrize(
-    ("last_lines", "succeeds"),
+    ("lost", "last_lines", "succeeds"),
     [
-        ("report_finished()", True),
-        ("pass", False),
-        ("report_finished(); assert ring.name != 'w1'", False),
+        ("w2", "report_finished()", True),
+        ("w0", "report_finished()", False),
+        ("w2", "pass", False),
+        ("w2", "report_finished(); assert ring.name != 'w1'", False),
     ],
-    ids=["finished", "nobody says so", "a finisher fails afterwards"],
+    ids=["finished", "it is rank 0", "nobody says so", "a finisher fails afterwards"],
 )
-def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(tmp_path, last_lines, succeeds):
+def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(
+    tmp_path, lost, last_lines, succeeds
+):
     (tmp_path / "train.py").write_text(f"""
 import os, numpy, ringsum
 from ringsum.core.reporting import report_finished
 with ringsum.join({{"x": (4,)}}) as ring:
     for step in range(3):
         ring.allreduce({{"x": numpy.ones(4, numpy.float32)}})
-        if ring.name == "w0":
+        if ring.name == "{lost}":
             os._exit(9)
 {last_lines}
 """)

@@ -1,38 +1,48 @@
 """What the launcher is known to get wrong."""
 
-import json
-import zlib
+import subprocess
+from pathlib import Path
 
-from open_bugs import is_open
-from ringsum.core.secret import tag
+from open_bugs import given, is_open
 from staged_fleet import fleet  # noqa: F401
 from test_ends_of_scripts import end
-from test_whose_launch import launch as launch_agents
+from test_spares_take_over import drain_and_get_stuck
+from test_whose_launch import launch
 
 
-@is_open("two-releases-agents-do-not-meet")
-def test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release(fleet):
-    key = f"ringsum/job/agents-{tag('agents 1', fleet.board().secret)[:12]}"
-    roster = {"shape": "ringsum 0.2.0", "phase": "running", "present": ["old/life"]}
-    fleet.values[key] = 1, zlib.compress(json.dumps(roster).encode())
-    (host,) = launch_agents(fleet, "a", "train")
-    assert not host.workers
+@is_open("a-returning-host-is-refused")
+def test_a_host_may_return_after_a_reboot_with_another_date_in_its_command(fleet):
+    _, gone = launch(fleet, "ab", "monday", are_own=True, launch="7")
+    gone.is_silent = True
+    launch(fleet, "b", "tuesday", launch="7")
+    assert fleet.training == [*"ab"]
 
 
-@is_open("a-frozen-worker-keeps-its-seat")
-def test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins(fleet):
-    _, sick, *_ = fleet.start("abc", "d")
-    (worker,) = sick.workers
-    worker.script, worker.hangs = lambda: None, True
-    worker.exit(1)
-    fleet.wait(3600)
-    assert fleet.training == [*"acd"]
-
-
-@is_open("a-finished-jobs-rerun-fails")
-def test_a_rerun_has_every_rank_that_a_process_group_would_wait_for(fleet):
-    lost, *_ = fleet.start("abc")
+@is_open("a-rerun-lacks-a-ranks-part")
+def test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job(fleet):
+    *_, lost = fleet.start("abc")
     lost.is_silent = True
+    fleet.wait(60)
     end(fleet.stepping)
     fleet.wait(60)
-    assert all(int(it.told["WORLD_SIZE"]) == len(fleet.stepping) for it in fleet.stepping)
+    assert fleet.result() != 0
+
+
+@is_open("a-pause-can-look-like-a-failure")
+def test_the_batch_script_does_not_leave_a_paused_job_as_failed(tmp_path):
+    (tmp_path / "fleet.env").write_text("""
+srun() { return 75; }
+ringsum() { : > asked; return 76; }
+scontrol() { : > held; }
+""")
+    script = Path(__file__).parents[2] / "examples" / "fleet" / "job.sbatch"
+    code = subprocess.run(["bash", script], cwd=tmp_path).returncode
+    given((tmp_path / "asked").exists(), "the script has asked for the result")
+    assert code == 0 or (tmp_path / "held").exists()
+
+
+@is_open("a-drain-in-a-resume")
+def test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait(fleet):
+    fleet.start("abc", restarts=0)
+    drain_and_get_stuck(fleet, has_gone_on=False)
+    assert (fleet.roster.generation, fleet.roster.phase) != (0, "running")

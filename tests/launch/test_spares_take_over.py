@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from open_bugs import given
 from staged_fleet import GRACE, fleet  # noqa: F401
 
@@ -13,6 +14,11 @@ def fails_from_now_on(worker, *, passes_an_ended_job=False):
         worker.exit(1)
 
     worker.script = script
+    worker.exit(1)
+
+
+def restart_slowly(worker):
+    worker.script, worker.hangs = lambda: None, True
     worker.exit(1)
 
 
@@ -68,6 +74,24 @@ def test_a_spare_replaces_a_host_whose_worker_stays_frozen(fleet):
     assert fleet.training == [*"acd"]
 
 
+def test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins(fleet):
+    _, sick, *_ = fleet.start("abc", "d")
+    restart_slowly(sick.workers[0])
+    fleet.wait(3600)
+    assert fleet.training == [*"acd"]
+
+
+@pytest.mark.parametrize(("spares", "seconds"), [("d", GRACE - 60), ("", GRACE + 600)])
+def test_a_slow_restart_keeps_its_seat_within_the_grace_or_without_a_spare(fleet, spares, seconds):
+    _, slow, *_ = fleet.start("abc", spares)
+    restart_slowly(worker := slow.workers[0])
+    fleet.wait(seconds)
+    worker.hangs = False
+    worker.join()
+    fleet.wait(120)
+    assert (fleet.training, worker.starts, fleet.roster.benched) == ([*"abc"], 2, [])
+
+
 def test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed(fleet):
     _, preempted, _ = fleet.start("ab", "c")
     preempted.agent.leave(signal.SIGTERM)
@@ -92,6 +116,26 @@ def test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again(fleet):
     lost.is_silent = True
     fleet.wait(60)
     assert fleet.training == [*"cd"]
+
+
+def drain_and_get_stuck(fleet, has_gone_on):
+    *staying, leaving = fleet.stepping
+    for worker in staying:
+        worker.hangs = not has_gone_on
+    leaving.ask_to_stop = lambda: leaving.exit(143)
+    fleet.drain(leaving.host)
+    fleet.wait(5)
+    for worker in staying:
+        worker.hangs = True
+        worker.report("stuck", holds=True)
+    fleet.wait(60)
+
+
+@pytest.mark.parametrize("has_gone_on", [False, True])
+def test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain(fleet, has_gone_on):
+    fleet.start("abc")
+    drain_and_get_stuck(fleet, has_gone_on)
+    assert (fleet.roster.generation, fleet.roster.failures) == (not has_gone_on, 0)
 
 
 def test_a_spare_that_was_killed_leaves_the_list(fleet):

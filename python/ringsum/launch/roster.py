@@ -94,8 +94,11 @@ class Seat(NamedTuple):
     """A host that had it in this generation went silent, and its workers may live."""
     is_relieved: bool = False
     """Its workers must stop, since a spare can do better."""
-    was_absent: bool = False
-    """Nobody worked here when the launch came to its present stage."""
+    left_for: Cause = Cause.NONE
+    failure: int = 0
+    """Why it last fell free, as its agent stated that."""
+    is_missed: bool = False
+    """Its workers have left for good, and no ring has yet been seen to go on without them."""
     is_unfinished: bool = False
     """An earlier host was cut off here in what the script does after its `Job`."""
 
@@ -110,8 +113,6 @@ class Roster:
     """How many keys hold the reports."""
     commands: dict[str, str] = field(default_factory=dict)
     """Of each host that has been admitted."""
-    lost: list[str] = field(default_factory=list)
-    """Those of them whose agents have gone silent without leaving."""
     identity: str = field(default_factory=lambda: secrets.token_hex(8))
     serial: int = 0
     phase: str = GATHERING
@@ -158,10 +159,6 @@ class Roster:
     """Half its hosts' workers wait in `join`."""
     has_a_result: bool = False
     """A script has run to its end, after a `Job` that had confirmed its last checkpoint."""
-    is_a_rerun: bool = False
-    """It only passes ended `Job`s. It keeps the last one's size, by which they were set up."""
-    reruns: int = 0
-    """Of what follows the `Job`, since rank 0 had failed to get there."""
     pause: Cause = Cause.NONE
     """Who has asked this generation to pause."""
     has_paused: bool = False
@@ -218,18 +215,11 @@ class Roster:
         if claim.kind != self.claim.kind:
             return False
         if host in self.commands:
-            return claim.command == self.commands[host] or self._may_vary(host, claim)
+            return claim.command == self.commands[host]
         if claim.command == self.claim.command or claim.command in self.commands.values():
             return True
         may_be_late = any(it.may_lack(host, claim) for it in self.earlier)
         return bool(claim.launch) and claim.srun == self.claim.srun and not may_be_late
-
-    def _may_vary(self, host: str, claim: Claim) -> bool:
-        """A command with a date in it differs on all hosts, and again after a reboot."""
-        do_all_differ = len({*self.commands.values()}) == len(self.commands) > 1
-        is_only_stage = not any(it.closes(claim) for it in self.earlier)
-        is_back = host in self.lost and claim.srun == self.claim.srun
-        return is_back and do_all_differ and is_only_stage
 
     def end_for(self, agent: str, claim: Claim, identity: str) -> Outcome | None:
         """That of an agent's launch, if it has ended. `identity` is of the one that it entered."""

@@ -1,5 +1,7 @@
 """A script's own object is, after a resume or a copy, as if nothing had happened."""
 
+import os
+
 import numpy as np
 import pytest
 import torch
@@ -25,26 +27,28 @@ def copy(theirs, ours):
 
 
 def check(make):
-    """One worker never stops. Another takes a copy after each number of steps, and scores."""
+    """One worker never stops. Another takes a copy after each number of steps, and scores.
+
+    A third then takes a copy of that one's state.
+    """
     for steps in range(5):
         unbroken, late = make(), make()
         theirs, ours = state_with(unbroken), state_with(late)
         for step in range(steps + 4):
             if step == steps:
                 copy(theirs, ours)
-            with theirs.being_read():
-                pass
             unbroken.step(step)
-            theirs.tensors()
-            freed = theirs.newly_freed()
-            for each in theirs, ours:
-                each.note_freed(freed)
             if step >= steps:
-                with ours.being_read():
-                    late.score()
+                late.score()
                 late.step(step)
                 assert late.shown() == unbroken.shown()
-                assert ours.tensors()[0] == theirs.tensors()[0]
+                with ours.as_told(theirs.whereabouts()):
+                    assert ours.tensors()[0] == theirs.tensors()[0]
+        copy(ours, state_with(third := make()))
+        for step in range(steps + 4, steps + 8):
+            unbroken.step(step)
+            third.step(step)
+            assert third.shown() == unbroken.shown()
 
 
 class Shared:
@@ -223,12 +227,31 @@ class MovedByAScore(Shared):
         self.other = self.other.double().float()
 
 
+class PutAside(Shared):
+    """The shared tensor is out of the state for one step, before it has ever changed."""
+
+    def step(self, step):
+        if step < 2:
+            self.one = self.held if step else torch.zeros(2)
+        self.one += 1
+
+
+class StagedArrays(Shared):
+    def __init__(self):
+        super().__init__()
+        self.held = np.arange(6.0).reshape(3, 2)
+        self.step(0)
+
+    def step(self, step):
+        self.one = torch.from_numpy(self.held[step // 2 % 3])
+
+
 KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
 KINDS += [Window, TiedAtFirst, ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
 
 
 @pytest.mark.parametrize(
-    "kind", [*KINDS, pytest.param(TiedLater, marks=is_open("a-load-unties-an-objects-tensors"))]
+    "kind", [*KINDS, TiedLater, PutAside, StagedArrays, FromAnArrayAndReplaced]
 )
 def test_an_object_goes_on_after_a_load_as_if_unbroken(kind):
     check(kind)
@@ -261,11 +284,10 @@ def test_a_quantized_tensor_comes_back_with_its_scales(by_channel):
     assert ours["codes"].dequantize().equal(theirs["codes"].dequantize())
 
 
-@pytest.mark.parametrize("kind", [ReplacedForAll, FromAnArrayAndReplaced, Staged])
-def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch, kind):
+def keeping(make, **attributes):
     class Keeping(Script):
         def make_state(self):
-            return {"part": kind()}
+            return {"part": make()}
 
         def update(self):
             self.state["part"].step(self.job.step)
@@ -273,10 +295,15 @@ def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch
         def outcome(self):
             return self.state["part"].shown()
 
+    return variant(Keeping, **attributes)
+
+
+@pytest.mark.parametrize("kind", [ReplacedForAll, FromAnArrayAndReplaced, Staged])
+def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch, kind):
     unbroken = kind()
     for step in range(4):
         unbroken.step(step)
-        assert launch(variant(Keeping, steps=step + 1), 2).ends().result() == unbroken.shown()
+        assert launch(keeping(kind, steps=step + 1), 2).ends().result() == unbroken.shown()
 
 
 @is_open("undeclared-state-is-lost")
@@ -301,8 +328,6 @@ def test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_hol
     theirs, ours = state_with(ahead), state_with(late)
     for each in ahead, ahead, late:
         each.step(1)
-    theirs.tensors()
-    theirs.note_freed(theirs.newly_freed())
     copy(theirs, ours)
     assert late.shown() == ahead.shown()
 
@@ -326,12 +351,19 @@ def test_a_conjugate_view_compares_as_the_copy_that_a_load_gives():
     assert digests(view) == digests(view.resolve_conj())
 
 
-@is_open("workers-disagreed-on-first-tensors")
-def test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again():
-    survivor, restart = Staged(), Staged()
-    restart.one = restart.other = restart.one.clone()  # As an earlier job's checkpoint left it.
-    theirs, ours = state_with(survivor), state_with(restart)
-    copy(theirs, ours)
-    for each in survivor, restart:
-        each.step(0)
-    assert ours.tensors()[0] == theirs.tensors()[0]
+def test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again(launch):
+    def begin():
+        part = Staged()
+        if os.environ["RINGSUM_NAME"] == "w1":
+            part.one = part.other = part.one.clone()  # As an earlier job's checkpoint left it.
+        return part
+
+    crew = launch(keeping(begin, steps=2), 2).ends()
+    assert crew.result("w0") == crew.result("w1") == Staged().shown()
+    assert not any("differs" in record for record in crew.events("log"))
+
+
+def test_an_earlier_save_does_not_make_a_replaced_tensor_pass_for_a_constant(launch):
+    for steps in 2, 3:
+        crew = launch(keeping(ReplacedForAll, steps=steps, options={"save_every": 1}), 2).ends()
+    assert crew.result() == [[2, 2], [0, 0], [2, 2]]

@@ -72,7 +72,8 @@ def test_an_object_gets_its_state_in_the_order_that_was_saved(load):
 
 
 def test_a_constant_that_an_objects_state_names_is_not_overwritten(load):
-    first, theirs = torch.zeros(2), Holder({"weights": torch.zeros(2)})
+    first, their_first = torch.zeros(2), torch.zeros(2)
+    theirs = Holder({"weights": their_first})
     ours = objects(stage=Holder({"weights": first}))
     load(objects(stage=theirs), ours, lambda: theirs.held.update(weights=torch.ones(2)))
     assert ours["stage"].held["weights"].tolist() == [1, 1] and first.tolist() == [0, 0]
@@ -100,8 +101,8 @@ def test_a_constant_in_a_layers_extra_state_is_not_overwritten(load):
     class Staged(nn.Module):
         get_extra_state, set_extra_state = Holder.state_dict, Holder.load_state_dict
 
-    theirs, ours, constant = Staged(), Staged(), torch.zeros(2)
-    theirs.held, ours.held = torch.zeros(2), constant
+    theirs, ours, their_constant, constant = Staged(), Staged(), torch.zeros(2), torch.zeros(2)
+    theirs.held, ours.held = their_constant, constant
     load(objects(stage=theirs), objects(stage=ours), lambda: setattr(theirs, "held", torch.ones(2)))
     assert ours.held.tolist() == [1, 1] and constant.tolist() == [0, 0]
 

@@ -37,10 +37,8 @@ class Course:
     """The worker that writes the log."""
     awaits_log: bool = False
     """The scribe is far behind, so the next round does no work."""
-    tensors_left: int = 0
-    """How many first tensors the script's objects had given up when a save was last due."""
-    awaits_freed: bool = False
-    """More have since, so a round with no work first tells which of those were freed."""
+    teller: str | None = None
+    """A save is due, and in a round with no work this worker first tells where its tensors are."""
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self)

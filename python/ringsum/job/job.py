@@ -268,7 +268,6 @@ class Job:
             self._process, self._running = os.getpid(), (machine, checkpoints, rounds)
             rounds.run(self._quorum_timeout, options)
         # Or a later job would take the tensors that this one holds for the script's constants.
-        machine.state.let_go()
         machine.checks.let_go()
         if self._drill:
             raise SystemExit  # The rest of the script would take this model for a trained one.

@@ -134,8 +134,6 @@ class Machine:
         )
         self.log.report(note)
         self.absences.report(note)
-        if freed := self.state.newly_freed():
-            note.details["freed"] = freed
         if self._changed_ahead:
             note.details["changed"] = self._changed_ahead
         if is_held or course.agenda:
@@ -185,8 +183,6 @@ class Machine:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger = self.course, self.ledger
         course.carries, ledger.fewer = False, notes.by_seat("draws")
-        if freed := notes.details("freed"):
-            self.state.note_freed(freed[min(freed)])
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None

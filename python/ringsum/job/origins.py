@@ -1,11 +1,8 @@
-"""Which parts of the state a script has had from its start, and a load must therefore fill.
-
-Every worker saves this with the state, so all must come to the same answer.
-"""
+"""Which parts of the state a script has had from its start, and a load must therefore fill."""
 
 import weakref
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, TypedDict
 
 import numpy as np
 
@@ -46,100 +43,90 @@ class Origins:
         self._parts = {keys: parts[keys] for keys in self._keys.values()}
 
 
-class FirstTensors:
-    """As `Origins`, for the tensors in an object's `state_dict`, or in a layer's extra state.
+class Whereabouts(TypedDict):
+    """What one worker sees of its objects' tensors. Each key begins with an object's name."""
 
-    They are followed by their memory, since each `state_dict()` may give new views of it.
+    homes: dict[Keys, Keys]
+    """The first tensor into which each is to be loaded."""
+    ties: dict[Keys, Keys]
+    """Of the rest, those that an earlier key has too."""
+    borrowed: list[Keys]
+    """Homes that were let go, though their memory is another's and may be in use, as an array's."""
+
+
+class FirstTensors:
+    """The tensors that objects' `state_dict`s, and layers' extra states, had when the job began.
+
+    A load fills each in place, since something else may hold it too, unless the script had set it
+    aside and still held it: that is a constant. Other tensors are new, as from `torch.load`.
+
+    Workers may see this differently, as when one's load has made clones. Each is right about a
+    process that has the job's state, so any one's view serves a load.
     """
 
-    def __init__(self, owner: Any) -> None:
-        self._owner, self._own = owner, {(key,) for key in rooms_of(owner) or ()}
-        self._seen = self._present()
-        """Held until the next look, so that no new tensor can have the address of one of them."""
-        self._firsts = {
-            memory_of(part): (weakref.ref(_storage(part)), at) for at, part in self._seen.items()
-        }
-        """One may be assigned again. They are held weakly, as an object may replace them all."""
-        again = self._present() if self._seen else {}
-        self._lent = [x for at, x in self._seen.items() if at in again and _is_lent(x, again[at])]
-        self._origins = {at: self._firsts[memory_of(part)][1] for at, part in self._seen.items()}
-        self._watched = [
-            (at, self._firsts[memory_of(self._seen[at])][0]) for at in sorted(self._seen, key=repr)
-        ]
-        self.freed: list[Keys] = []
-        """Those that the script has since let go everywhere. So they were no constants."""
+    def __init__(self, owners: Mapping[str, Any]) -> None:
+        self._owners = owners
+        self._own = {(name, key) for name, each in owners.items() for key in rooms_of(each) or ()}
+        self._firsts = {memory_of(part): _First(at, part) for at, part in self.present().items()}
 
-    def newly_freed(self) -> int:
-        """A bit for each. When memory is freed differs among workers, so a round must carry it."""
-        known = {*self.freed}
-        return sum(
-            1 << bit
-            for bit, (at, ref) in enumerate(self._watched)
-            if ref() is None and at not in known
-        )
+    def present(self) -> dict[Keys, Any]:
+        states = {name: state_of(each) for name, each in self._owners.items()}
+        found = (item for item in dense_parts(states) if item[0] not in self._own)
+        return dict(sorted(found, key=lambda item: repr(item[0])))
 
-    def count_left(self) -> int:
-        """Those that have left the state, and are not known to be freed."""
-        return len({at for _, at in self._firsts.values()} - {*self.now().values(), *self.freed})
+    def whereabouts(self) -> Whereabouts:
+        seen = Whereabouts(homes={}, ties={}, borrowed=[])
+        present, earliest = self.present(), dict[object, Keys]()
+        kept = self._kept(present)
+        gone = {each.at: each for each in self._firsts.values() if each.storage() is None}
+        unused = gone.keys() - kept.values()
+        for at, part in present.items():
+            if at in kept:
+                seen["homes"][at] = kept[at]
+            elif (earlier := earliest.setdefault(memory_of(part), at)) != at:
+                seen["ties"][at] = earlier
+            elif at in unused:
+                seen["homes"][at] = at
+                seen["borrowed"] += [at] * gone[at].is_borrowed
+        return seen
 
-    def note_freed(self, bits: int) -> None:
-        new = [at for bit, (at, _) in enumerate(self._watched) if bits >> bit & 1]
-        self.freed = [*dict.fromkeys(self.freed + new)]
+    def homes(self, seen: Whereabouts) -> dict[Keys, Any]:
+        """Before a load. A borrowed tensor gets memory of its own, which an array cannot."""
+        present = self.present()
+        held = ((memory, each.at, each.part()) for memory, each in self._firsts.items())
+        parts = {at: x for memory, at, x in held if x is not None and memory_of(x) == memory}
+        parts |= {first: present[at] for at, first in self._kept(present).items()}
+        for at in parts.keys() & seen["borrowed"]:
+            if isinstance(parts[at], np.ndarray):
+                del parts[at]
+            else:
+                parts[at].data = parts[at].detach().clone()
+        homes = {at: parts[first] for at, first in seen["homes"].items() if first in parts}
+        # Of two views of one memory, such as a parameter and its `data`, each key keeps its own.
+        both = homes.keys() & present.keys()
+        return homes | {k: present[k] for k in both if memory_of(present[k]) == memory_of(homes[k])}
 
-    def now(self) -> dict[Keys, Keys]:
-        before, self._seen = self._seen, self._followed()
-        was = {at: memory_of(part) for at, part in before.items()}
-        moved = {was[at]: first for at, first in self._origins.items() if at in was}
-        kept = {*self._origins.values()}  # Not every worker would know one that comes back.
-
-        def origin(at: Keys) -> Keys | None:
-            if (memory := memory_of(self._seen[at])) == was.get(at):
-                return self._origins.get(at)
-            first = moved.get(memory, self._first_key(self._seen[at]))
-            return first if first in kept else None
-
-        found = ((at, origin(at)) for at in sorted(self._seen, key=repr))
-        self._origins = {at: first for at, first in found if first is not None}
-        return self._origins
-
-    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        ours, present = self.now(), self._present() if self._firsts else {}
-        firsts = {at: ours.get(at, self._first_key(part)) for at, part in present.items()}
-        parts = {first: present[at] for at, first in firsts.items()}
-        taken = {None, *origins.values()}
-        unused = {at: present[at] for at in self.freed if firsts.get(at) not in taken}
-        return unused | {
-            at: present[at] if firsts.get(at) == first else parts[first]
-            for at, first in origins.items()
-            if first in parts
+    def _kept(self, present: Mapping[Keys, Any]) -> dict[Keys, Keys]:
+        """Under its own key the address is enough, since `torch.from_numpy` makes a new storage."""
+        found = ((at, part, self._firsts.get(memory_of(part))) for at, part in present.items())
+        return {
+            at: first.at
+            for at, part, first in found
+            if first and (first.at == at or first.storage() is _storage(part))
         }
 
-    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
-        """Whichever tensors are under those keys now stand for the first ones."""
-        self._origins = dict(origins)
-        self._seen = self._followed()
 
-    def let_go(self) -> None:
-        self._seen, self._lent = {}, []
+class _First:
+    """It is held weakly, or an average that is replaced in each step would be held twice."""
 
-    def _first_key(self, part: Any) -> Keys | None:
-        storage, at = self._firsts.get(memory_of(part), (None, None))
-        return at if storage and storage() is _storage(part) else None
-
-    def _followed(self) -> dict[Keys, Any]:
-        """Nothing once all are freed, since a `state_dict()` that makes copies may be slow."""
-        return self._present() if self._origins or len(self.freed) < len(self._watched) else {}
-
-    def _present(self) -> dict[Keys, Any]:
-        return {at: part for at, part in dense_parts(state_of(self._owner)) if at not in self._own}
+    def __init__(self, at: Keys, part: Any) -> None:
+        storage = _storage(part)
+        self.at, self.part, self.storage = at, weakref.ref(part), weakref.ref(storage)
+        is_own = storage.flags.owndata if isinstance(storage, np.ndarray) else storage.resizable()
+        self.is_borrowed = not is_own
 
 
-def _is_lent(part: Any, again: Any) -> bool:
-    """By a `torch.from_numpy` in each call. Its storage would seem freed unless we kept it."""
-    return memory_of(part) == memory_of(again) and _storage(part) is not _storage(again)
-
-
-def _storage(part: Any) -> object:
+def _storage(part: Any) -> Any:
     """What lives for as long as the memory of a tensor or an array."""
     while isinstance(part, np.ndarray) and hasattr(part.base, "dtype"):
         part = part.base

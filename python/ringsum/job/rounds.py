@@ -144,9 +144,7 @@ class Rounds:
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
-                if missed := exchange.next_missed():
-                    self._machine.state.follow()
-                self._apply(exchange, missed or self._work(exchange))
+                self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
@@ -159,7 +157,7 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        awaits = self._course.awaits_log or self._course.awaits_freed
+        awaits = self._course.awaits_log or self._course.teller is not None
         return self._checkpoints.holds_training or self._machine.is_done or awaits
 
     @property
@@ -178,12 +176,14 @@ class Rounds:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
-            with self._watchdog.working(), self._machine.state.being_read():
+            with self._watchdog.working():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
                 began = time.monotonic()
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
                 seconds = time.monotonic() - began
+            if self._course.teller == exchange.ring.name:
+                note.details["whereabouts"] = self._machine.state.whereabouts()
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
@@ -199,7 +199,7 @@ class Rounds:
         self._note = self._format.write(note, self._checkpoints.note())
         if may_carry:
             exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working(), self._machine.state.being_read():
+            with self._watchdog.working():
                 self._machine.work_ahead(self._loaders)
         elif note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)
@@ -269,16 +269,21 @@ class Rounds:
         course.round += 1
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
-        course.awaits_freed = False
+        course.teller = None
         if self._checkpoints.is_due and not self._ending:
-            before, course.tensors_left = course.tensors_left, machine.state.count_left()
-            if course.tensors_left > before:
-                course.awaits_freed = True
-                return
-            # A score may swap an average in for the weights, and then back, on all workers alike.
-            info, is_scoring = machine.before_save(ring), bool(course.agenda)
-            self._save_began = time.monotonic()
-            machine.log.note_save()
+            self._begin_save(exchange, notes)
+
+    def _begin_save(self, exchange: Exchange, notes: Notes) -> None:
+        machine, course = self._machine, self._course
+        told = next(iter(notes.details("whereabouts").values()), None)
+        if not told and machine.state.has_loose_tensors:
+            course.teller = min(notes.names, default="")
+            return
+        # A score may swap an average in for the weights, and then back, on all workers alike.
+        info, is_scoring = machine.before_save(exchange.ring), bool(course.agenda)
+        self._save_began = time.monotonic()
+        machine.log.note_save()
+        with machine.state.as_told(told):
             self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:

@@ -14,14 +14,15 @@ from torch.optim import Optimizer
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.origins import FirstTensors, Origins
+from ringsum.job.origins import FirstTensors, Origins, Whereabouts
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import former_types, in_order, load_into, rooms_of, state_of
 from ringsum.torch.tensor_bytes import buffer_of
-from ringsum.torch.trees import Keys
+from ringsum.torch.trees import Keys, dense_parts
 
 _ORIGINS = "(origins)"
-_FREED = "(freed)"
+_WHEREABOUTS = "(whereabouts)"
+"""A checkpoint of 0.2.0 lacks it, and fills all of an object's tensors."""
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
@@ -31,18 +32,20 @@ class State:
 
     def __init__(self, objects: Mapping[str, Any]) -> None:
         self._objects = objects
-        self._origins: dict[str, Origins | FirstTensors] = {
+        self._origins = {
             name: Origins(each)
             for name, each in objects.items()
             if isinstance(each, dict | list) and not hasattr(each, "state_dict")
         }
-        self._firsts = {
-            name: FirstTensors(each)
+        owners = {
+            name: each
             for name, each in objects.items()
             if hasattr(each, "state_dict") and not (isinstance(each, Optimizer) or name[0] == "(")
         }
-        self._origins |= self._firsts
-        self._before_work: dict[str, dict[Keys, Keys]] = {}
+        self._firsts = FirstTensors(owners)
+        self._told: Any = None
+        self._tensor_homes: dict[Keys, Any] = {}
+        self._ties: dict[Keys, Keys] = {}
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -51,42 +54,25 @@ class State:
         does that gives its attributes. All workers must save the same bytes."""
         self._incoming: Unpacking | None = None
 
+    @property
+    def has_loose_tensors(self) -> bool:
+        """Of objects that are neither modules nor optimizers. A save then needs `as_told`."""
+        return bool(self._firsts.present())
+
+    def whereabouts(self) -> Any:
+        """As JSON."""
+        return Packer().encode(self._firsts.whereabouts())
+
     @contextmanager
-    def being_read(self) -> Iterator[None]:
-        """Around work. A score may move a tensor and bring it back, and not every worker scores."""
-        self._before_work = {name: each.now() for name, each in self._firsts.items()}
+    def as_told(self, whereabouts: Any) -> Iterator[None]:
+        """All workers must save the same bytes, so they take one's `whereabouts`."""
+        self._told = whereabouts
         try:
             yield
         finally:
-            self._overlook_work()
-            self._before_work = {}
-
-    def newly_freed(self) -> dict[str, str]:
-        """For this worker's note."""
-        return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
-
-    def follow(self) -> None:
-        """In a round that is replayed, so that every worker looks as often."""
-        for each in self._firsts.values():
-            each.now()
-
-    def let_go(self) -> None:
-        for each in self._firsts.values():
-            each.let_go()
-
-    def count_left(self) -> int:
-        return sum(each.count_left() for each in self._firsts.values())
-
-    def note_freed(self, said: Mapping[str, str]) -> None:
-        for name, bits in said.items():
-            self._firsts[name].note_freed(int(bits, 16))
-
-    def _overlook_work(self) -> None:
-        for name, origins in self._before_work.items():
-            self._firsts[name].adopt(origins)
+            self._told = None
 
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
-        self._overlook_work()
         codes, listed = {}, []
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
@@ -94,8 +80,7 @@ class State:
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
-        if freed := {name: each.freed for name, each in self._firsts.items() if each.freed}:
-            codes[_FREED] = Packer().encode(freed)
+        codes[_WHEREABOUTS] = self._told or self.whereabouts()
         return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
@@ -109,24 +94,18 @@ class State:
 
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
-        self._overlook_work()
         codes = json.loads(header)
-        origins, freed = (
-            Unpacking(json.dumps(codes.get(key, {})).encode()).state() for key in (_ORIGINS, _FREED)
-        )
-        for name, firsts in self._firsts.items():
-            firsts.freed = freed.get(name, [])
-        self._theirs = dict(origins)
-        # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
-        origins |= {k: each.now() for k, each in self._firsts.items() if k not in origins}
-        self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
-        ours = {k: rooms_of(each) for k, each in self._objects.items()}
-        for name, homes in self._homes.items():
-            rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
-            if name not in self._firsts:
-                del ours[name]
-            ours |= {"/".join(map(str, (name, *keys))): room for keys, room in rooms}
-        return ours
+        self._theirs = _decoded(codes[_ORIGINS])
+        self._homes = {k: each.homes(self._theirs.get(k, {})) for k, each in self._origins.items()}
+        seen: Whereabouts = _decoded(codes.get(_WHEREABOUTS) or self.whereabouts())
+        self._tensor_homes, self._ties = self._firsts.homes(seen), seen["ties"]
+        homes = {(k, *at): home for k, each in self._homes.items() for at, home in each.items()}
+        ours = {k: rooms_of(each) for k, each in self._objects.items() if k not in self._homes}
+        return ours | {
+            "/".join(map(str, at)): home
+            for at, home in (homes | self._tensor_homes).items()
+            if isinstance(home, Tensor | np.ndarray)
+        }
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         device = next(self._objects["model"].parameters()).device
@@ -139,22 +118,20 @@ class State:
         self.loads += 1
         loads = {k: (each, incoming[k]) for k, each in self._objects.items() if k in incoming}
         former = former_types(loads.values())
+        parts = dict(dense_parts(incoming)) | self._tensor_homes
+        tied = {at: parts[earlier] for at, earlier in self._ties.items()}
+        for at, home in (self._tensor_homes | tied).items():
+            self._homes.setdefault(at[0], {})[at[1:]] = home
         for name, (each, saved) in loads.items():
             with blaming(f"loading the job's {name} into this script's"):
                 value = saved if _IS_ORDERED in incoming else in_order(saved, _keys_of(each))
                 keys = [*value] if type(value) is dict else []
-                load_into(each, value, self._sure_homes(name), former)
+                load_into(each, value, self._homes.get(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
             if name in self._theirs:
                 each.adopt(self._theirs[name])
-        self._before_work = {name: self._firsts[name].now() for name in self._before_work}
-        self._homes = {}
-
-    def _sure_homes(self, name: str) -> dict[Keys, Any] | None:
-        """Not those that merely had room, which two keys of equal values must not come to share."""
-        homes, origins = self._homes.get(name), self._theirs.get(name, {})
-        return homes and {at: home for at, home in homes.items() if at in origins}
+        self._homes, self._tensor_homes = {}, {}
 
 
 def load_checkpoint(
@@ -193,6 +170,10 @@ def check_declared(name: object, each: object) -> None:
             "in a dict, or give it state_dict() and load_state_dict()"
         )
     encoded(name, each)
+
+
+def _decoded(code: Any) -> Any:
+    return Unpacking(json.dumps(code).encode()).state()
 
 
 def _keys_of(each: Any) -> list[Any]:

@@ -176,10 +176,13 @@ def _differ(one: _Found, other: _Found) -> bool:
 
 
 def _is_safe(scored: Data, among: Sequence[Data]) -> bool:
-    """Data with no loaders must not be forked. But a file that it opened here would be shared by
-    all later forks: other data's loaders, or those of a stream's own DataLoader."""
+    """A stream may fill a cache as it yields, so a shard that is begun must be read to its end.
+
+    Data with no loaders must not be forked. But a file that it opened here would be shared by
+    all later forks: other data's loaders, or those of a stream's own DataLoader.
+    """
     forks = (each.num_workers or not each.is_indexed for each in among if each is not scored)
-    return bool(scored.num_workers) or not any(forks)
+    return scored.is_indexed and (bool(scored.num_workers) or not any(forks))
 
 
 def _unread() -> dict[str, Any]:

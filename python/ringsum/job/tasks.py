@@ -49,6 +49,8 @@ class Tasks:
         """Of the evaluation under way, by unit."""
         self._away: dict[str, int] = {}
         """The workers that have gone silent in it, and the first unit that each owed."""
+        self.scored: list[str] = []
+        """The evaluations that have had a score. If their data fails, that is an outage."""
         self.batch: BatchId | None = None
         """The one that the script is scoring."""
         # This worker's own progress. What it has scored is offered until a round has counted it.
@@ -57,10 +59,12 @@ class Tasks:
         self._begun: dict[int, Iterator[None]] = {}
 
     def state_dict(self) -> dict[str, Any]:
-        return {"results": json.dumps(list(self._results.items())), "away": self._away}
+        results = json.dumps(list(self._results.items()))
+        return {"results": results, "away": self._away, "scored": self.scored}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._results, self._away = dict(json.loads(state["results"])), state.get("away", {})
+        self.scored = state.get("scored", [])
         self._occasion = None  # What this worker has scored may be of a state that was wrong.
         for task in self._tasks.values():
             if task.catalogue:
@@ -196,7 +200,8 @@ class Tasks:
         scores = [each for many in notes.details("scores").values() for each in many]
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
-        good = any(totals for _, totals in scores)
+        if good := any(totals for _, totals in scores):
+            self.scored = sorted({*self.scored, catalogue.name})
         self._failures.judge(catalogue, notes.by_seat("failed"), ledger, has_good_ones=good)
 
     def run_those_ready(self, ledger: Ledger) -> None:

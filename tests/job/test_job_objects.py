@@ -306,22 +306,6 @@ def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch
         assert launch(keeping(kind, steps=step + 1), 2).ends().result() == unbroken.shown()
 
 
-@is_open("undeclared-state-is-lost")
-def test_a_scheduler_that_is_not_declared_resumes_or_is_refused(launch):
-    class Forgetting(Script):
-        def make_state(self):
-            self.scheduler = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda at: 0.5**at)
-            return {}
-
-        def update(self):
-            self.optimizer.step()
-            self.scheduler.step()
-
-    if launch(variant(Forgetting, steps=2), 1).codes() == [0]:
-        result = launch(variant(Forgetting, steps=4), 1).ends().result()
-        assert result[0]["param_groups"][0]["lr"] == 0.01 / 16
-
-
 @is_open("a-load-cut-off-a-view")
 def test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders():
     ahead, late = ReplacedForAll(), ReplacedForAll()

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import nullcontext
 from functools import partial
 from itertools import compress
 from typing import Any, NamedTuple
@@ -14,6 +15,7 @@ from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
+from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
 from ringsum.job.hyperparameters import Hyperparameters
@@ -29,6 +31,7 @@ from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
 from ringsum.job.training import Training
+from ringsum.job.undeclared import refusing_undeclared_schedulers
 from ringsum.torch.exchange import Exchange, Outcome
 
 logger = logging.getLogger("ringsum")
@@ -86,6 +89,8 @@ class Machine:
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._changed_ahead: str | None = None
+        self._first_step: int | None = None
+        """Of a new job. A drill has none, since it goes on to show what a fault would lose."""
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
         self._optimized = self._count_optimized()
@@ -230,7 +235,9 @@ class Machine:
             self.tasks.collect(notes, ledger)
         else:
             step, epoch = course.step, ledger.epoch
-            self.training.apply(exchange, outcome, notes)
+            is_first = step == self._first_step
+            with refusing_undeclared_schedulers(self.recipe) if is_first else nullcontext():
+                self.training.apply(exchange, outcome, notes)
             self.tasks.schedule(step, epoch, ledger.epoch)
             if (step, course.step) == (0, 1):
                 self.state.check()
@@ -266,6 +273,7 @@ class Machine:
                 self._hyperparameters.note_loaded_rates()
                 self._go_to(place, ring)
             self.tasks.schedule_start()
+            self._first_step = None if Drill.ordered() else self.course.step
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]
@@ -337,7 +345,7 @@ class Machine:
 
     def _readable(self, data: str, source: int) -> Readable:
         if data != self.recipe.catalogue.name:
-            return self._scored_samples.readable(data)
+            return max(self._scored_samples.readable(data), Readable(data in self.tasks.scored))
         has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
         return max(self._sample.readable(source), Readable(has_counted))
 

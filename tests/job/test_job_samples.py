@@ -151,6 +151,26 @@ def test_an_evaluations_sample_sends_nothing_on_the_workers_connection():
         assert server.recv(100) == b"!"
 
 
+@pytest.mark.parametrize(
+    "use", ["scores", pytest.param("training", marks=is_open("the-sample-cuts-a-streaming-cache"))]
+)
+def test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields(use):
+    def read(shard):
+        if shard in cache:
+            yield from cache[shard]
+        else:
+            for batch in torch.arange(12).split(2):
+                cache.setdefault(shard, []).append(batch)
+                yield batch
+
+    cache, stream = {}, Stream([0], read, key=list)
+    if use == "scores":
+        ScoredSamples({"valid": stream}, [], Batches(Items(), 4))
+    else:
+        Sample(stream, [])
+    assert len([*read(0)]) == 6
+
+
 def test_an_accepted_size_of_batch_hides_no_other_items():
     saved = Sample(Batches(Items(), 4), []).state_dict()
     with pytest.raises(JobError, match="other items"):
@@ -195,7 +215,6 @@ def test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_
         raise AssertionError from error
 
 
-@is_open("a-shared-object-is-compared-for-each-item")
 def test_an_object_that_all_items_share_is_read_only_a_few_times():
     class Vocabulary(dict):
         reads = 0

@@ -3,7 +3,7 @@
 import dataclasses
 import json
 import os
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -21,6 +21,10 @@ _WRAPPERS = (TensorDataset, Subset, ConcatDataset, StackDataset)
 _MOST_BYTES = 8 << 30
 """More is likely to be a mapped file, or windows that overlap."""
 _FEW = 256
+_LONG = 1 << 13
+_FIELDS = 32
+_NO_RECORDS = (Iterable, int, float, os.PathLike)
+"""A dataclass that is also one of these is encoded as that."""
 _SUMS = 1024
 _PIECE = 256 * _SUMS
 _ROUNDING = 1e-5
@@ -54,13 +58,18 @@ class Contents:
 
     def _read(self, items: Sequence[Any]) -> None:
         """About a megabyte at a time, since each item may refer to one large vocabulary."""
-        start, count = 0, 1
+        start, count, size, texts = 0, 1, 0, _Texts(self._json, lambda: self._bytes)
         while start < len(items) and self._bytes <= _MOST_BYTES:
-            text = json.dumps(items[start : start + count], default=self._plain, sort_keys=True)
-            self._exact.update(text.encode())
+            some = items[start : start + count]
+            text = texts.of(some) if size > _LONG else self._json(some)
+            self._exact.update(text)
             self._bytes += len(text)
+            size = len(text) // len(some)
             start, count = start + count, min(2 * count, 1 + (count << 20) // len(text))
         self.is_whole &= start >= len(items)
+
+    def _json(self, value: Any) -> bytes:
+        return json.dumps(value, default=self._plain, sort_keys=True).encode()
 
     def _dataset(self, value: Any) -> Any:
         """A subclass of a container may read its items from anywhere."""
@@ -89,7 +98,7 @@ class Contents:
             parts = value.tensors if type(value) is TensorDataset else value.datasets
             return [*map(self._dataset, parts.values() if isinstance(parts, dict) else parts)]
         if dataclasses.is_dataclass(value):
-            return [getattr(value, each.name, None) for each in dataclasses.fields(value)]
+            return _fields(value)
         return self._unknown()
 
     def _array(self, array: Any) -> Any:
@@ -126,6 +135,36 @@ class Contents:
         self.sums[0] += np.einsum("i,ij", (waves + np.sign(waves)) / 2, rows)
         self.sums[1] += np.einsum("ij,ij->j", rows, rows)
         self._rows, self._unsummed, self._waiting = self._rows + len(rows), [], 0
+
+
+class _Texts:
+    """The JSON of long items. A long part that they share is encoded only once."""
+
+    def __init__(self, encode: Callable[[Any], bytes], array_bytes: Callable[[], int]) -> None:
+        self._encode, self._array_bytes = encode, array_bytes
+        self._known: dict[int, tuple[Any, bytes]] = {}
+
+    def of(self, items: Iterable[Any], depth: int = 2) -> bytes:
+        return b"[%s]" % b", ".join(self._of_part(each, depth) for each in items)
+
+    def _of_part(self, part: Any, depth: int) -> bytes:
+        if id(part) in self._known:
+            return self._known[id(part)][1]
+        if depth and dataclasses.is_dataclass(part) and not isinstance(part, _NO_RECORDS):
+            return self.of(_fields(part), depth - 1)
+        if depth and type(part) in (list, tuple) and len(part) <= _FIELDS:
+            return self.of(part, depth - 1)
+        if depth and type(part) is dict and len(part) <= _FIELDS and {*map(type, part)} == {str}:
+            pairs = ((self._encode(k), self._of_part(part[k], depth - 1)) for k in sorted(part))
+            return b"{%s}" % b", ".join(map(b": ".join, pairs))
+        before, text = self._array_bytes(), self._encode(part)
+        if len(text) > _LONG and self._array_bytes() == before and len(self._known) < _FIELDS:
+            self._known[id(part)] = part, text
+        return text
+
+
+def _fields(record: Any) -> list[Any]:
+    return [getattr(record, each.name, None) for each in dataclasses.fields(record)]
 
 
 def differ_by_rounding(sums: Any, others: Any) -> bool:

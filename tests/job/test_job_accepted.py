@@ -228,7 +228,8 @@ def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
     assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()
 
 
-def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch):
+@pytest.mark.parametrize("has_finite_between", [False, True])
+def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch, has_finite_between):
     class Mixed(Script):
         epochs, micro_batches = None, 1
 
@@ -241,6 +242,9 @@ def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch):
             return torch.arange(8).split(2)
 
     launch(variant(Mixed, share=4, steps=8), 1).ends()
+    if has_finite_between:
+        finite = Stream([0], lambda _: torch.arange(8).split(2), key=list)
+        launch(variant(Mixed, data=lambda _: finite, steps=9), 1, RINGSUM_ACCEPT="data").ends()
     crew = launch(variant(Mixed, share=3, steps=16), 1, RINGSUM_ACCEPT="data").ends()
     old, new = ({e["seed"] for e in crew.events("seed") if e["share"] == each} for each in (4, 3))
     assert new and not new & old

@@ -70,6 +70,8 @@ class Ledger:
         """By seat, source and slot."""
         self.pool: Integers = np.full((0, self._shape[-1]), _NONE)
         self.cursors: Integers = np.zeros((len(sources), 2), np.int64)
+        self._furthest = 0
+        """The furthest place of any source, in the data that the job had before."""
         self.orders: dict[tuple[int, int], str] = {}
         """The digest of each epoch that has cards out, by source and epoch."""
         self.lineage = 0
@@ -90,9 +92,8 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        own = {
-            key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread", "_steps_skipped")
-        }
+        private = "_seats_each", "_unread", "_steps_skipped", "_furthest"
+        own = {key: getattr(self, key) for key in (*_SAVED, *private)}
         return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
@@ -122,7 +123,8 @@ class Ledger:
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
             self._catalogue.places = {}
             # An endless source has no epoch to start again, and goes on with seeds that are new.
-            self.cursors = np.array([[self.epoch, self.cursors[:, 1].max()]] * self._shape[0])
+            self._furthest = max(self._furthest, int(self.cursors[:, 1].max()))
+            self.cursors = np.array([[self.epoch, self._furthest]] * self._shape[0])
             self.cursors[self._finite, 1] = 0
         elif self.hands.shape[1:] != self._shape:
             self._give_back(self.hands)

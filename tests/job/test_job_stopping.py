@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
+from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
 from ringsum.job import log, requests, watchdog
@@ -160,6 +161,28 @@ def test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount(la
                 Folder.read = lambda *_: os.stat("unmounted")
 
     check_against_plain_pytorch(launch(Unmounted).ends())
+
+
+def test_a_sharded_replica_that_replays_the_jobs_end_needs_no_mount(replicas):
+    class Unmounted(OnReplicas):
+        steps, options = 8, {"straggler_wait": 0.2}
+
+        def main(self):
+            watchdog._SECONDS_OF_QUIET = 1000.0
+            super().main()
+
+        def at(self, place):
+            if self.name.startswith("w2") and place == "update" and self.job.step == 7:
+                until(lambda: Folder("exp").newest("final"))
+                Folder.read = lambda *_: os.stat("unmounted")
+
+    check_against_plain_pytorch(replicas(Unmounted, "sharded").ends())
+
+
+def test_a_resume_that_writes_residuals_off_names_what_a_job_can_do_about_it(launch):
+    script = variant(Script, options={"bits": 2})
+    launch(variant(script, steps=2), 2).ends()
+    assert "a Job's pause avoids it" in launch(variant(script, steps=3), 2).ends().output()
 
 
 def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):

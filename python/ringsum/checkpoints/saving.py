@@ -7,6 +7,7 @@ from collections.abc import Mapping, Set
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from functools import reduce
+from itertools import chain
 from operator import and_, or_
 from typing import Any
 
@@ -90,12 +91,10 @@ class Writing(Stage):
         if silent := [note for note in notes if not note.body]:
             return max(silent)
         self.member.files = files = sorted({file for _, own in parts for file in own})
-        is_split = len(files) != files[-1].number + 1
-        digest = _SPLIT if is_split else digest_of(file.digest.encode() for file in files)
         flags = reduce(and_, (note.flags for note in notes))
         flags |= reduce(or_, (note.flags for note in notes)) & ~(WROTE | SPARED | LATE)
         worst = max(notes, key=lambda note: (note.flags & NOT_FINITE, len(note.body)))
-        return Note(flags, bytes.fromhex(digest) + bytes(worst.body[_DIGEST_BYTES:]))
+        return Note(flags, bytes.fromhex(_digest_of_all(files)) + bytes(worst.body[_DIGEST_BYTES:]))
 
     def _own_note(self) -> Note:
         if not (snapshot := self.member.snapshot):
@@ -149,9 +148,18 @@ class Writing(Stage):
         if not is_whole:
             return self
         self._blame_the_silent()
-        snapshot = self.member.snapshot
-        self.member.is_as_saved = snapshot is not None and snapshot.digest.result() == self.agreed
+        self.member.is_as_saved = self._own_digest() == self.agreed
         return Confirming(self.member, self.member.well_first(good & crew), self.save)
+
+    def _own_digest(self) -> str:
+        """A late member may have sent no note of it. A sharded process has only its own files."""
+        files: list[File] = []
+        if snapshot := self.member.snapshot:
+            snapshot.digest.result()
+            files = snapshot.files
+        if replica := self.member.replica:
+            files = replica.call("a save's files", lambda parts: sorted({*chain(*parts)}), files)
+        return _digest_of_all(files) if files else ""
 
     def _shares(self) -> tuple[int, ...]:
         """This member's own, and the one whose spare it is."""
@@ -327,3 +335,8 @@ def _try_again(member: Member, save: Mapping[str, Any], reason: str) -> Stage:
 
 def _reason(note: Note) -> str:
     return bytes(note.body[_DIGEST_BYTES:]).decode()
+
+
+def _digest_of_all(files: list[File]) -> str:
+    is_split = len(files) != files[-1].number + 1
+    return _SPLIT if is_split else digest_of(file.digest.encode() for file in files)

@@ -15,6 +15,7 @@ from job_scripts import (
     history,
     variant,
 )
+from open_bugs import given, is_open
 from ringsum.torch import Batches
 from torch import nn
 from torch.nn.functional import cross_entropy, softplus
@@ -236,6 +237,15 @@ def test_a_death_between_a_gans_turns_leaves_each_batch_counted_once_in_each(lau
     check_against_plain_pytorch(crew)
     check_each_item_once(crew, epochs=3, turn=0)
     check_each_item_once(crew, epochs=3, turn=1)
+
+
+@is_open("a-fault-parts-a-gans-turns")
+def test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches(launch):
+    faults, options = [("w1", "loss1", 1, SIGKILL)], {"straggler_wait": float("inf")}
+    crew = launch(variant(Gan, steps=3, faults=faults, options=options))
+    given(crew.codes() == [0, -SIGKILL, 0], crew.output())
+    batches = [sorted(event["batches"]) for event in history(crew)]
+    assert batches[::2] == batches[1::2]
 
 
 def test_a_worker_that_restarts_after_an_unfreezing_trains_the_unfrozen_layers(launch):

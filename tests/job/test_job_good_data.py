@@ -302,6 +302,24 @@ def test_a_batch_that_kills_a_jobs_only_worker_is_dropped(launch, tmp_path):
     assert any(ends() for _ in range(6))
 
 
+@is_open("a-deadly-batch-is-never-dropped")
+def test_a_batch_that_kills_the_workers_that_score_a_stream_is_dropped(launch):
+    class Poisoned(Script):
+        steps, options = 1, {"min_workers": 2, "straggler_wait": float("inf")}
+
+        def score(self, items):
+            if 2 in items and len([*Path().glob("victim-*")]) < 6:
+                self.record("victim")
+                os.kill(os.getpid(), SIGKILL)
+            return {"items": items.tolist()}
+
+        def add_tasks(self):
+            self.job.evaluate("valid", self.score, Stream([(0, 6)], in_pairs, key=list), steps=1)
+
+    records = restarting(launch(Poisoned, 2)).events("log")
+    assert {tuple(each["valid"]["items"]) for each in records if "valid" in each} == {(0, 1, 4, 5)}
+
+
 @is_open("a-rollbacks-skip-misses-batches")
 def test_a_rollback_passes_over_a_streams_same_batches_on_another_number_of_workers(launch):
     def batches(crew):

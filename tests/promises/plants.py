@@ -64,6 +64,7 @@ PLANTS += [
         ("J4", "stall", "miscounts_sums"),
         ("J5", "kill", "loses_batches sizes=[7] seconds=30"),
         ("J5", "calm_pause", "repeats_batches"),
+        ("J5", "calm_order", "skips_a_turn gan=true"),
         ("J6", "stall", "loses_a_score"),
         ("J6", "stall", "skips_a_task"),
         ("J7", "stall", "loses_the_best"),

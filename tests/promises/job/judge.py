@@ -29,7 +29,7 @@ def judge(case, records, verdict):
     resumes(of, saved, verdict)
     for turn in range(1 + case.gan):
         batches(case, turn, line, items, of, verdict)
-    turns(case, line, verdict)
+    turns(case, line, of["upset"], verdict)
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
     conservation(of["got"], events, verdict)
     shares(line, verdict)
@@ -173,14 +173,23 @@ def batches(case, turn, line, items, of, verdict):
     verdict.counts["epochs"] += finished
 
 
-def turns(case, line, verdict):
-    """A GAN's turns have the same batches in each step."""
-    steps = defaultdict(lambda: [set(), set()])
+def turns(case, line, upsets, verdict):
+    """A GAN's turns have the same batches in each step.
+
+    The known issue begins with a round that a fault has upset, in that step or the one before, and
+    lasts until the second turn has had the batches that it missed.
+    """
+    steps, owed = defaultdict(lambda: [set(), set()]), set()
+    upset = {each.step + later for each in upsets for later in (0, 1)}
     for each in (each for each in line if each.what == "update" and case.gan):
         steps[each.step][each.turn].update(id for id, _ in each.batches)
+    if line and line[-1].what == "update" and not line[-1].turn:
+        steps.pop(line[-1].step, None)  # The last checkpoint lies between two turns.
     for step, (first, second) in steps.items():
         text = f"only one turn of step {step} has {sorted(first ^ second)}"
-        verdict.hold("J5", first == second, text, known="a fault parts a GAN's turns")
+        known = "a fault parts a GAN's turns" if owed or step in upset else None
+        verdict.hold("J5", first == second, text, known=known)
+        owed = (owed | first) - second
 
 
 def tasks(case, line, ends, verdict):

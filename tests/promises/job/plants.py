@@ -35,6 +35,12 @@ def load_skips_the_scheduler(f, each, state, *homes):
         f(each, state, *homes)
 
 
+def skip_a_turn(f, training, *rest):
+    f(training, *rest)
+    if (course := training._course).turn and course.step % 10 == 9:
+        course.step, course.turn, course.has_updated = course.step + 1, 0, False
+
+
 def lose_a_score(f, tasks):
     tasks._results.pop(3)
     return f(tasks)
@@ -106,6 +112,7 @@ PLANTS = {
     },
     "loses_batches": {f"{JOB}.ledger.Ledger._give_back": lambda *_: None},
     "repeats_batches": {f"{JOB}.ledger.Ledger.resume": lambda f, s, **_: f(s, has_new_data=True)},
+    "skips_a_turn": {f"{JOB}.training.Training.apply": skip_a_turn},
     "loses_a_score": {f"{JOB}.tasks.Tasks._totals": lose_a_score},
     "skips_a_task": {f"{JOB}.tasks.is_due": lambda f, *a: f(*a) and a[-1] != 20},
     "loses_the_best": {f"{JOB}.job.Job.save": lambda f, s, tag: f(s, tag if s.step > 7 else None)},

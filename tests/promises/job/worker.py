@@ -26,6 +26,7 @@ if processes:
 
 import ringsum  # noqa: E402
 from ringsum.checkpoints import snapshot  # noqa: E402
+from ringsum.job.machine import Machine  # noqa: E402
 from ringsum.torch import Batches, Job, Stream  # noqa: E402
 
 from job.plants import plant  # noqa: E402
@@ -35,13 +36,22 @@ case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
 recipe = Recipe(case, *[replica.shard] * is_sharded, resumes=bool(os.environ["CHECK_RESUMES"]))
 stamped = partial(Stamped, recipe.state["trail"])
-me = SimpleNamespace(ring=None, run=None, is_flipped=False)
+me = SimpleNamespace(ring=None, run=None, is_flipped=False, crew=None)
 
 
 def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
     """`Job` does not show its ring, whose run and residuals the checker needs."""
     usual(ring, *arguments, **options)
     me.ring = ring
+
+
+def note_upset(machine, exchange, outcome, notes, crew, usual=Machine.apply, **how):
+    """A worker has come, gone or been late, or its work has failed."""
+    has_trouble = any(map(notes.by_seat, ("new", "failed", "wary", "overflow")))
+    if case.gan and (has_trouble or crew != me.crew or len(notes.names) < len(crew)):
+        record("upset", step=job.step)
+    me.crew = crew
+    usual(machine, exchange, outcome, notes, crew, **how)
 
 
 def chunks(items):
@@ -166,6 +176,7 @@ def log(entry):
 
 logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
 ringsum.Ring.__init__ = note_ring
+Machine.apply = note_upset
 traps.watch_storage(os.environ["CHECK_FOLDER"])
 if case.overlaps_saves:  # A large state is hashed beside the next step's work.
     snapshot._SMALL_BYTES *= 0

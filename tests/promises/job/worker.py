@@ -27,6 +27,7 @@ if processes:
 import ringsum  # noqa: E402
 from ringsum.checkpoints import snapshot  # noqa: E402
 from ringsum.job.machine import Machine  # noqa: E402
+from ringsum.job.notes import Flag  # noqa: E402
 from ringsum.torch import Batches, Job, Stream  # noqa: E402
 
 from job.plants import plant  # noqa: E402
@@ -46,8 +47,9 @@ def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
 
 
 def note_upset(machine, exchange, outcome, notes, crew, usual=Machine.apply, **how):
-    """A worker has come, gone or been late, or its work has failed."""
+    """A worker has come, gone, been late or been signalled, or its work has failed."""
     has_trouble = any(map(notes.by_seat, ("new", "failed", "wary", "overflow")))
+    has_trouble |= bool(notes.having(Flag.SIGNALLED))
     if case.gan and (has_trouble or crew != me.crew or len(notes.names) < len(crew)):
         record("upset", step=job.step)
     me.crew = crew

@@ -11,13 +11,18 @@ If they are the old ones, filled, then a constant that the object merely pointed
 | Know them by their storage. | Arrays were missed, and a score that moved a module made the headers differ. |
 | Hold the first tensors strongly, so that addresses stay unique. | Not built. An average that is replaced in each step would be held twice for ever. |
 | Leave this record out of what workers compare. | Not built. It lies in the index, whose hash is its name. |
-| **The two rules below.** | Kept. Of 27 cases of `tests/job/test_job_objects.py`, the third design failed 20, and this fails one. |
+| Have every worker follow them through each round, so that all come to one record. | To agree, workers had to forget a tensor that had once left. A restart in a second `Job` still differed, and later ties could not be saved. |
+| Give new tensors, and refuse at the first launch an object that assigns a tensor which something else holds. | Not built. A constant and a shared tensor look alike then, so it refuses both, and each is a sound script. |
+| **The three rules below.** | Kept. |
 
-1. **A tensor is filled in place, unless the saving job had set it aside and still held it.** Each look at the state holds its tensors until the next, so addresses can be compared
-   between two looks. What work does to them is overlooked, since only some workers do it. When memory is freed differs among workers, so a round's note carries that.
-2. **A load that changes what it was handed is repeated with separate copies of that.** It is then what `torch.load` gives. Nothing is inferred about the script's code.
+1. **A first tensor is filled in place, unless the saving job had set it aside and still held it.** Any other is new, with its ties, as from `torch.load`. That takes one look at the state, with weak references and no history.
+   Nobody can see whether the array behind `torch.from_numpy` is still held. So such a tensor, once let go, gets memory of its own before it is filled.
+2. **Workers need not agree on that.** Each one's view is true of a process that has the job's state, so any serves. Before a save, one worker tells its view in a round with no work, and all save that.
+   A copy has its donors' own. If those differ, the transfer takes the majority's header, or else one member's, and its log says that their states differ.
+3. **A load that changes what it was handed is repeated with separate copies of that.** It is then what `torch.load` gives.
 
-**Cost.** For an object with tensors that is no module, each round calls `state_dict()` twice more. With 2,000 tensors that took 24 ms of processor time a round,
-and the look for freed ones 0.2 ms, beside 48 ms for the two encodings that the checks already make (means of 30, on a busy machine). A note names a freed tensor only until one round has carried it.
+**Cost.** A save waits one round of notes, if an object that is neither a module nor an optimizer has tensors. A step pays nothing: the earlier design's two more calls of `state_dict()` in each round, 24 ms for 2,000 tensors, are gone.
 A load by the script's own code has a spare copy of those tensors on the host.
-A save waits one round if a first tensor has left the state since the last.
+
+**What no look can tell.** A running worker's tensor that is not a first one may be a constant or shared, so [its copy](bugs/a-load-cut-off-a-view.md) gives a new one.
+By reading, a constant is overwritten if the saving worker began with a copy of it and has let that go, while the loading one began with the constant itself and has it still.

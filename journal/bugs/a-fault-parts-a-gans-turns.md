@@ -8,6 +8,8 @@
 
 **Cause.** Each turn is a round. A worker that is lost between them has its batches dealt again later.
 
-**Fix.** None was tried. The ring would have to hold the second turn until another worker had computed those batches.
+**Fix.** None was built. The ring would have to discard a second turn that lacks a worker, and have another compute more than its `micro_batches`. A hand has no room for that, and every late worker would cost a repeated turn.
+A batch that fails only in its second turn has already counted in the first.
 
-**Test.** The checks [list it again](../restored-fault-tests.md), as a known issue. `make test` has none.
+**Test.** `test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches` is expected to fail.
+The checks of promises excuse parted turns only from a round in which a worker came, went, was late or signalled, or failed in its work, and until the second turn has caught up. The plant `skips_a_turn` shows that the rule can fail.

@@ -6,8 +6,8 @@
 
 **Cause.** It always read that checkpoint, as [nobody had compared its state](a-late-worker-returns-with-a-wrong-state.md).
 
-**Fix.** It compares its own hash with the save's, and reads only if they differ. A sharded replica's process has a hash of its own files only, and still reads.
+**Fix.** It compares its own hash with the save's, and reads only if they differ. A sharded replica's processes first put their files' hashes together.
 
-**Cost.** None.
+**Cost.** One more call among a replica's processes in each save.
 
-**Test.** `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`.
+**Test.** `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`, `test_a_sharded_replica_that_replays_the_jobs_end_needs_no_mount`.

@@ -6,7 +6,7 @@
 
 **Cause.** First tensors were known by `id`, and every replaced one was taken for a constant.
 
-**Fix.** They are followed by their memory, and one that the saving job had freed is filled too. At first the job itself kept some alive: those from `torch.from_numpy` or `torch.load`, and those that an earlier `Job` had seen. It now lets them go. By reading, an array that is a constant, and that the object wraps in a new tensor at each stage, is therefore overwritten as in 0.2.0. **Still open** for such a replaced tensor, in a running worker that takes a copy, and by reading in a copy of the very round of its first replacement. It may by then be a constant.
+**Fix.** They are followed by their memory, and one that the saving job had freed is filled too. At first the job itself kept some alive: those from `torch.from_numpy` or `torch.load`, and those that an earlier `Job` had seen. It now lets them go. **Still open** for such a replaced tensor, in a running worker that takes a copy, and by reading in a copy of the very round of its first replacement. It may by then be a constant.
 
 **Cost.** See [the design](../loading-a-scripts-objects.md).
 

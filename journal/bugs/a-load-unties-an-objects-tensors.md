@@ -6,8 +6,8 @@
 
 **Cause.** Only one key was given the tensor's memory.
 
-**Fix.** Every key gets its first tensor back, if that has the saved values. **Still open** for a tie that the script makes later. Saving such ties was weighed: with `old, new = new, STAGES[k]`, a worker that took a copy would lack a tie that the others have, and a sound job would fail its save.
+**Fix.** Every key gets its first tensor back, if that has the saved values. Later ties are saved too, [as one worker sees them](../loading-a-scripts-objects.md).
 
-**Cost.** None.
+**Cost.** See that design.
 
-**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `Tied`. Its case `TiedLater` is expected to fail.
+**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, cases `Tied` and `TiedLater`.

@@ -6,7 +6,7 @@
 
 **Cause.** New data starts the epoch again, and an endless stream is one epoch.
 
-**Fix.** Each endless source goes on from the furthest place that any source had reached. **Still open** if a launch on finite data comes between, which forgets that place.
+**Fix.** Each endless source goes on from the furthest place that any source had reached. The state keeps that place through launches on finite data.
 
 **Cost.** The rest of each seed that was half read is passed over.
 

@@ -4,12 +4,12 @@
 
 **How it showed.** After one kill, a job ended with code 70. Its object kept a window of tensors, or went through constants in a script's second `Job`.
 
-**Cause.** A tensor that had left the state could count as a first one again, and only some workers still knew it.
+**Cause.** Each worker saved its own record of first tensors, and a restart has had another history than the rest.
 
-**Fix.** One that has left never counts again. A worker that replays looks in every round, as the rest do.
+**Tried.** Forgetting a tensor that had once left. That [cut one off](a-shared-tensor-that-comes-back.md), and a restart in a second `Job` still differed.
 
-**Still open**: in a second `Job`, an object that keeps assigning the constant with which it began. A restart begins with a copy of that, and differs.
+**Fix.** All save [one worker's record](../loading-a-scripts-objects.md).
 
-**Cost.** One `state_dict()` of such an object in each replayed round.
+**Cost.** One round of notes before each save of such a job.
 
-**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `Window`. `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` is expected to fail.
+**Test.** `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `Window`, and `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again`.

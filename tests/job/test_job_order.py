@@ -62,6 +62,16 @@ def test_a_resume_in_another_order_is_refused_until_its_shards_may_start_again(l
     assert counts(crew).total() == ITEMS + len(before)
 
 
+@pytest.mark.parametrize("read", [seeded, unseeded])
+def test_an_accept_that_stays_set_starts_shards_again_only_if_their_order_is_new(launch, read):
+    for steps in 1, 3, None:
+        crew = launch(reading(read, steps=steps), 1, RINGSUM_ACCEPT="shard-order").ends()
+    repeats = [each["repeated"] for each in crew.events("log") if "repeated" in each]
+    assert len(repeats) == 1 + (read is unseeded)
+    trained = [item for each in crew.events("loss") for item in each["items"]]
+    assert {*trained} == {*range(ITEMS)} and len(trained) == ITEMS + 4 * sum(repeats)
+
+
 @pytest.mark.parametrize("use", ["train", "valid"])
 def test_another_order_is_found_when_one_worker_reopens_a_shard_after_a_blink(launch, use):
     class Blinking(Script):

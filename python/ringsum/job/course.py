@@ -33,6 +33,12 @@ class Course:
     """The workers that have had SIGTERM. One that is leaving is in the ring, but says no more."""
     pause_at: int | None = None
     """The last round of training before a pause."""
+    owes_flush: bool = False
+    """For a pause. It is put off while rounds do no work, since only an update can take it."""
+    may_rewind: bool = False
+    """This run may yet start its half-read shards again, if it finds one in another order."""
+    accepts_order: bool = False
+    """The run that saved this had accepted another order too, as a launch's restarts all do."""
     scribe: str | None = None
     """The worker that writes the log."""
     awaits_log: bool = False

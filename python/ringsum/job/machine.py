@@ -91,6 +91,7 @@ class Machine:
         self._changed_ahead: str | None = None
         self._first_step: int | None = None
         """Of a new job. A drill has none, since it goes on to show what a fault would lose."""
+        self._has_stale_reads = False
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
         self._optimized = self._count_optimized()
@@ -146,6 +147,9 @@ class Machine:
         if is_held:
             exchange.begin(None)
             return {}
+        if self._has_stale_reads:
+            self._has_stale_reads = False
+            loaders[self.recipe.catalogue.name].hold([], [])
         for name, each in loaders.items():
             is_training = name == self.recipe.catalogue.name
             occasion = self.state.loads, self.ledger.epoch, 0 if is_training else course.step
@@ -229,7 +233,8 @@ class Machine:
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
-        if reordered := notes.details("reordered"):
+        reordered = notes.details("reordered")
+        if reordered and (course.agenda or not course.may_rewind):
             raise JobError("on {}, {}".format(*min(reordered.items())))
         if course.agenda:
             self.tasks.collect(notes, ledger)
@@ -238,6 +243,9 @@ class Machine:
             is_first = step == self._first_step
             with refusing_undeclared_schedulers(self.recipe) if is_first else nullcontext():
                 self.training.apply(exchange, outcome, notes)
+            if reordered:
+                course.may_rewind = False
+                self._rewind_shards()
             self.tasks.schedule(step, epoch, ledger.epoch)
             if (step, course.step) == (0, 1):
                 self.state.check()
@@ -300,14 +308,13 @@ class Machine:
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
         self.ledger.resume(has_new_data=has_new_data)
-        if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
-            why = (
-                f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
-            )
-            self.log.add(repeated=repeated, warning=why)
+        is_accepted = SHARD_ORDER in start.accepted
+        if is_accepted and not course.accepts_order:
+            self._rewind_shards()
+        course.may_rewind, course.accepts_order = is_accepted and course.accepts_order, is_accepted
         self.tasks.resume()
         self.absences.resume()
-        course.pause_at, course.signalled = None, []
+        course.pause_at, course.owes_flush, course.signalled = None, False, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
@@ -331,6 +338,14 @@ class Machine:
         self.course.carries = False  # A resume has no carried batch, and must do as we do.
         self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+
+    def _rewind_shards(self) -> None:
+        self._has_stale_reads = True
+        if repeated := self.ledger.rewind_shards():
+            why = (
+                f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
+            )
+            self.log.add(repeated=repeated, warning=why)
 
     def _go_to(self, place: start_from.Place, ring: Ring) -> None:
         course = self.course

@@ -19,8 +19,10 @@ from job_scripts import (
     history,
     variant,
 )
+from open_bugs import given, is_open
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN, LOST
+from ringsum.job import requests, tasks
 from ringsum.torch import Batches
 from support import until
 from torch import nn
@@ -89,6 +91,54 @@ def test_a_pauses_flush_that_falls_in_an_evaluation_is_written_off_aloud(launch)
                 self.job.request("pause")
 
     assert "written off" in launch(Pausing).ends(LOST, LOST, LOST).output()
+
+
+class Compressed(Script):
+    options = {"bits": 2, "straggler_wait": float("inf"), "save_every": 1}
+
+    def make_model(self):
+        return nn.Sequential(nn.Linear(8, 4096), nn.Linear(4096, 4))
+
+
+class Requesting(Compressed):
+    def at(self, place):
+        if (place, self.job.step) == ("loss", 2):
+            self.job.request("pause")
+
+
+def test_a_pause_that_meets_a_periodic_save_loses_no_residual(launch):
+    crew = launch(Requesting, 2).ends(LOST, LOST)
+    assert "written off" not in crew.output()
+    assert Folder(crew.folder / "exp").newest().step == 5
+
+
+class Draining(Compressed):
+    steps, options = 7, Compressed.options | {"save_every": None}
+    faults = [("w2", "score", 4, SIGTERM)]
+
+    def add_tasks(self):
+        tasks._SECONDS_A_ROUND = 0.0
+        requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+        self.job.evaluate("valid", self.score, Batches(range(30), 1), steps=4)
+
+    def score(self, _):
+        self.at("score")
+        return {"items": 1}
+
+
+def test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual(launch):
+    crew = launch(Draining).ends(0, 0, 128 + SIGTERM)
+    assert "written off" not in crew.output()
+
+
+@is_open("a-flush-in-an-evaluation-is-lost")
+def test_a_pause_just_before_an_evaluation_loses_no_residual(launch):
+    def add_tasks(self):
+        self.job.evaluate("valid", lambda _: {"items": 1}, self.data(), steps=4)
+
+    crew = launch(variant(Requesting, add_tasks=add_tasks), 2)
+    given(crew.codes() == [LOST, LOST], crew.output())
+    assert "written off" not in crew.output()
 
 
 def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):

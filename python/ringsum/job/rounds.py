@@ -260,7 +260,7 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step):
+        if is_due(self._recipe.save_every, step, course.step) and course.pause_at is None:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
@@ -272,6 +272,11 @@ class Rounds:
         course.teller = None
         if self._checkpoints.is_due and not self._ending:
             self._begin_save(exchange, notes)
+        if course.owes_flush:
+            course.pause_at = course.round - 1 + _ROUNDS_TO_FLUSH
+            if not self._is_held:
+                course.owes_flush = False
+                ring.request_flush(ring.next_step + 1)
 
     def _begin_save(self, exchange: Exchange, notes: Notes) -> None:
         machine, course = self._machine, self._course
@@ -316,13 +321,13 @@ class Rounds:
             # The time may run out during the flush, so an ordinary save begins at once.
             can_flush = ring.bits < 32 and not course.agenda and not ring.state_dict()["exact"]
             course.pause_at = course.round + (_ROUNDS_TO_FLUSH if can_flush else 0)
+            course.owes_flush = can_flush
             self._checkpoints.want()
-        if course.pause_at is not None:
-            if course.round + 1 < course.pause_at:
-                ring.request_flush(ring.next_step + 1)
-        elif may_leave and not self._machine.is_done:
+        if course.pause_at is None and may_leave and not self._machine.is_done:
             exchange.abandon()
-            ring.leave(_SECONDS_TO_LEAVE)
+            # A leaver's flush has all workers' residuals, and only an update can take them.
+            if self._purpose == "training" or ring.bits == 32:
+                ring.leave(_SECONDS_TO_LEAVE)
             raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
 
     def _follow_saves(self, news: News) -> None:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import nullcontext
 from functools import partial
 from itertools import compress
 from typing import Any, NamedTuple
@@ -14,6 +15,7 @@ from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
+from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
 from ringsum.job.hyperparameters import Hyperparameters
@@ -29,6 +31,7 @@ from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
 from ringsum.job.training import Training
+from ringsum.job.undeclared import refusing_undeclared_schedulers
 from ringsum.torch.exchange import Exchange, Outcome
 
 logger = logging.getLogger("ringsum")
@@ -86,6 +89,9 @@ class Machine:
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._changed_ahead: str | None = None
+        self._first_step: int | None = None
+        """Of a new job. A drill has none, since it goes on to show what a fault would lose."""
+        self._has_stale_reads = False
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
         self._optimized = self._count_optimized()
@@ -134,8 +140,6 @@ class Machine:
         )
         self.log.report(note)
         self.absences.report(note)
-        if freed := self.state.newly_freed():
-            note.details["freed"] = freed
         if self._changed_ahead:
             note.details["changed"] = self._changed_ahead
         if is_held or course.agenda:
@@ -143,6 +147,9 @@ class Machine:
         if is_held:
             exchange.begin(None)
             return {}
+        if self._has_stale_reads:
+            self._has_stale_reads = False
+            loaders[self.recipe.catalogue.name].hold([], [])
         for name, each in loaders.items():
             is_training = name == self.recipe.catalogue.name
             occasion = self.state.loads, self.ledger.epoch, 0 if is_training else course.step
@@ -185,8 +192,6 @@ class Machine:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger = self.course, self.ledger
         course.carries, ledger.fewer = False, notes.by_seat("draws")
-        if freed := notes.details("freed"):
-            self.state.note_freed(freed[min(freed)])
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
@@ -228,13 +233,19 @@ class Machine:
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
-        if reordered := notes.details("reordered"):
+        reordered = notes.details("reordered")
+        if reordered and (course.agenda or not course.may_rewind):
             raise JobError("on {}, {}".format(*min(reordered.items())))
         if course.agenda:
             self.tasks.collect(notes, ledger)
         else:
             step, epoch = course.step, ledger.epoch
-            self.training.apply(exchange, outcome, notes)
+            is_first = step == self._first_step
+            with refusing_undeclared_schedulers(self.recipe) if is_first else nullcontext():
+                self.training.apply(exchange, outcome, notes)
+            if reordered:
+                course.may_rewind = False
+                self._rewind_shards()
             self.tasks.schedule(step, epoch, ledger.epoch)
             if (step, course.step) == (0, 1):
                 self.state.check()
@@ -270,6 +281,7 @@ class Machine:
                 self._hyperparameters.note_loaded_rates()
                 self._go_to(place, ring)
             self.tasks.schedule_start()
+            self._first_step = None if Drill.ordered() else self.course.step
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]
@@ -296,14 +308,13 @@ class Machine:
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
         self.ledger.resume(has_new_data=has_new_data)
-        if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
-            why = (
-                f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
-            )
-            self.log.add(repeated=repeated, warning=why)
+        is_accepted = SHARD_ORDER in start.accepted
+        if is_accepted and not course.accepts_order:
+            self._rewind_shards()
+        course.may_rewind, course.accepts_order = is_accepted and course.accepts_order, is_accepted
         self.tasks.resume()
         self.absences.resume()
-        course.pause_at, course.signalled = None, []
+        course.pause_at, course.owes_flush, course.signalled = None, False, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
@@ -328,6 +339,14 @@ class Machine:
         self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
+    def _rewind_shards(self) -> None:
+        self._has_stale_reads = True
+        if repeated := self.ledger.rewind_shards():
+            why = (
+                f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
+            )
+            self.log.add(repeated=repeated, warning=why)
+
     def _go_to(self, place: start_from.Place, ring: Ring) -> None:
         course = self.course
         ring.load_state_dict(ring.state_dict() | {"exact": place.is_exact})
@@ -341,7 +360,7 @@ class Machine:
 
     def _readable(self, data: str, source: int) -> Readable:
         if data != self.recipe.catalogue.name:
-            return self._scored_samples.readable(data)
+            return max(self._scored_samples.readable(data), Readable(data in self.tasks.scored))
         has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
         return max(self._sample.readable(source), Readable(has_counted))
 

@@ -144,9 +144,7 @@ class Rounds:
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
-                if missed := exchange.next_missed():
-                    self._machine.state.follow()
-                self._apply(exchange, missed or self._work(exchange))
+                self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
@@ -159,7 +157,7 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        awaits = self._course.awaits_log or self._course.awaits_freed
+        awaits = self._course.awaits_log or self._course.teller is not None
         return self._checkpoints.holds_training or self._machine.is_done or awaits
 
     @property
@@ -178,12 +176,14 @@ class Rounds:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
-            with self._watchdog.working(), self._machine.state.being_read():
+            with self._watchdog.working():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
                 began = time.monotonic()
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
                 seconds = time.monotonic() - began
+            if self._course.teller == exchange.ring.name:
+                note.details["whereabouts"] = self._machine.state.whereabouts()
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
@@ -199,7 +199,7 @@ class Rounds:
         self._note = self._format.write(note, self._checkpoints.note())
         if may_carry:
             exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working(), self._machine.state.being_read():
+            with self._watchdog.working():
                 self._machine.work_ahead(self._loaders)
         elif note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)
@@ -260,7 +260,7 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step):
+        if is_due(self._recipe.save_every, step, course.step) and course.pause_at is None:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
@@ -269,16 +269,26 @@ class Rounds:
         course.round += 1
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
-        course.awaits_freed = False
+        course.teller = None
         if self._checkpoints.is_due and not self._ending:
-            before, course.tensors_left = course.tensors_left, machine.state.count_left()
-            if course.tensors_left > before:
-                course.awaits_freed = True
-                return
-            # A score may swap an average in for the weights, and then back, on all workers alike.
-            info, is_scoring = machine.before_save(ring), bool(course.agenda)
-            self._save_began = time.monotonic()
-            machine.log.note_save()
+            self._begin_save(exchange, notes)
+        if course.owes_flush:
+            course.pause_at = course.round - 1 + _ROUNDS_TO_FLUSH
+            if not self._is_held:
+                course.owes_flush = False
+                ring.request_flush(ring.next_step + 1)
+
+    def _begin_save(self, exchange: Exchange, notes: Notes) -> None:
+        machine, course = self._machine, self._course
+        told = next(iter(notes.details("whereabouts").values()), None)
+        if not told and machine.state.has_loose_tensors:
+            course.teller = min(notes.names, default="")
+            return
+        # A score may swap an average in for the weights, and then back, on all workers alike.
+        info, is_scoring = machine.before_save(exchange.ring), bool(course.agenda)
+        self._save_began = time.monotonic()
+        machine.log.note_save()
+        with machine.state.as_told(told):
             self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
@@ -311,13 +321,13 @@ class Rounds:
             # The time may run out during the flush, so an ordinary save begins at once.
             can_flush = ring.bits < 32 and not course.agenda and not ring.state_dict()["exact"]
             course.pause_at = course.round + (_ROUNDS_TO_FLUSH if can_flush else 0)
+            course.owes_flush = can_flush
             self._checkpoints.want()
-        if course.pause_at is not None:
-            if course.round + 1 < course.pause_at:
-                ring.request_flush(ring.next_step + 1)
-        elif may_leave and not self._machine.is_done:
+        if course.pause_at is None and may_leave and not self._machine.is_done:
             exchange.abandon()
-            ring.leave(_SECONDS_TO_LEAVE)
+            # A leaver's flush has all workers' residuals, and only an update can take them.
+            if self._purpose == "training" or ring.bits == 32:
+                ring.leave(_SECONDS_TO_LEAVE)
             raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
 
     def _follow_saves(self, news: News) -> None:

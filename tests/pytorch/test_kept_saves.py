@@ -1,5 +1,6 @@
 """Which of earlier runs' saves a script's restarts leave on the disk."""
 
+import copy
 import errno
 import os
 
@@ -57,3 +58,30 @@ def test_a_save_after_a_load_of_other_weights_is_not_outgrown(wrap, launch, tmp_
     for _ in range(5):
         launch(1)
     assert 200 in kept(tmp_path)
+
+
+@pytest.mark.parametrize("way", ["copy_", "with ringsum_state", "best is saved late"])
+def test_a_save_that_lacks_the_weights_of_a_later_run_is_not_outgrown(wrap, launch, tmp_path, way):
+    def step():
+        model(torch.ones(4)).backward()
+        model.optimizer.step()
+        return copy.deepcopy(model.state_dict())
+
+    model = wrap(nn.Linear(4, 1))
+    resumed, its_state, saved = step(), model.ringsum_state.state_dict(), step()
+    if way == "copy_":
+        for name, parameter in model.named_parameters():
+            parameter.data.copy_(resumed[name])
+    elif way == "with ringsum_state":
+        model.load_state_dict(resumed)
+        model.ringsum_state.load_state_dict(its_state)
+    else:
+        resumed, saved = saved, resumed
+    model.save({"model": saved, "step": 200}, tmp_path / "last.pt")
+    model.close()
+    (model := wrap(nn.Linear(4, 1))).load_state_dict(resumed)
+    model.save({"model": step(), "step": 1}, tmp_path / "last.pt")
+    model.close()
+    for _ in range(4):
+        launch(1)
+    assert kept(tmp_path) == [2, 3, 4, 200]

@@ -1,7 +1,8 @@
 """Tells a save that a run has gone on from, and so outgrown, from one that may be irreplaceable.
 
-Each saved file has a label, in an extended attribute. On a file system that has none, no save is
-ever known to be outgrown.
+A save is outgrown if the model had this run's first weights when it was made, and it holds them.
+The first is told by a label in an extended attribute, and the second by reading the save. On a file
+system that has no such attributes, no save is ever known to be outgrown.
 """
 
 import os
@@ -11,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ringsum.core import files
+from ringsum.core.searching import missing_from
 
 _WEIGHTS, _OUTGROWN = "user.ringsum.weights", "user.ringsum.outgrown"
 
@@ -21,14 +23,19 @@ class Lineage:
         """Gives the digest of the model's weights as they are now, if it can."""
         self.origin: int | None = None
         """That digest when this run began to train."""
+        self.excerpts: list[bytes] = []
+        """And some bytes of those weights."""
 
     def label(self, save: Path) -> None:
         has_trained = self.origin is not None and (weights := self.weights()) != self.origin
         _write(save, _WEIGHTS, weights if has_trained else None)
 
     def is_origin(self, save: Path) -> bool:
-        """Whether this run began with the weights that another had when it saved that."""
-        return self.origin is not None and _says(save, _WEIGHTS, self.origin)
+        """Whether this run began with the weights that another has saved there."""
+        if self.origin is not None and _says(save, _WEIGHTS, self.origin):
+            with suppress(OSError):
+                return not missing_from(save, self.excerpts)
+        return False
 
     def note_kept(self, save: Path) -> None:
         _write(save, _OUTGROWN, self.is_origin(save))

@@ -22,6 +22,7 @@ from ringsum.core.saving import local_path
 from ringsum.torch import private
 from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.excerpts import excerpts
 from ringsum.torch.progress import Progress
 from ringsum.torch.weak import WeakHook
 
@@ -58,7 +59,7 @@ class RingsumState:
         """A state has been loaded, and so far not the weights that it was saved with."""
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
-        self._lineage = lineage
+        self._lineage, self._parameters = lineage, [*module.parameters()]
         weak = weakref.WeakMethod(self._digest_if_alone)
         lineage.weights = lambda: method() if (method := weak()) else None
         self.is_sharded = False
@@ -147,6 +148,7 @@ class RingsumState:
         is_replaced = self._has_other_weights()
         is_dry = self._progress and not self._progress.has_trained
         if self._lineage.origin is None or (is_dry and self._owner is not None):
+            self._lineage.excerpts = excerpts(self._parameters)
             self._lineage.origin = self._digest()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})

@@ -227,6 +227,12 @@ def again(to, data):
         os.truncate("other", 0)
         Path(to).write_bytes(data)
 
+def forked(to, data):
+    if not os.fork():
+        pickle.dump(data, open(to, "wb", 8192))
+        os._exit(0)
+    os.wait()
+
 def write(folder):
     Path("other").write_bytes(bytes((os.statvfs(".").f_bavail - 1) * 4096))
     eval(sys.argv[1], globals(), {"to": f"{folder}/part", "data": os.urandom(5000)})
@@ -248,6 +254,7 @@ except SaveFailed as error:
         ("pickle.dump(data, lzma.open(to, 'wb'))", errno.ENOSPC),
         ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", errno.ENOSPC),
         ("os.fdopen(os.open(to, os.O_CREAT | os.O_WRONLY), 'wb', 8192).write(data)", errno.ENOSPC),
+        ("forked(to, data)", errno.ENOSPC),
         ("again(to, data)", 5000),
     ],
 )

@@ -5,22 +5,43 @@ through a copy of the descriptor, and ignores the error of closing that.
 """
 
 import builtins
+import errno
 import functools
 import io
 import os
 import pkgutil
+import struct
 import sys
 import threading
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from ringsum.core.files import check_room, walk
 
-_Failures = dict[tuple[int, int], OSError]
-"""By the inode and size that a failed write has left."""
+_FAILURE = struct.Struct("QQi")
+"""The inode and size that a failed write has left, and its error's number."""
+
+
+class _Failures:
+    """They go through a pipe, so that those of a forked child are heard too."""
+
+    def __init__(self) -> None:
+        for end in (ends := os.pipe()):
+            os.set_blocking(end, False)
+        self._reader, self._writer = io.FileIO(ends[0]), io.FileIO(ends[1], "w")
+
+    def note(self, status: os.stat_result, error: OSError) -> None:
+        with suppress(OSError, ValueError):  # The save is over.
+            self._writer.write(_FAILURE.pack(*_mark(status), error.errno or errno.EIO))
+
+    def close(self) -> dict[tuple[int, int], int]:
+        with self._reader, self._writer:
+            noted = _FAILURE.iter_unpack(self._reader.read() or b"")
+        return {(inode, size): number for inode, size, number in noted}
+
 
 _failures: dict[Path, _Failures] = {}
 """For the folder of each draft that is being written."""
@@ -35,7 +56,7 @@ def raising_dropped_errors(draft: str) -> Iterator[None]:
         if not _failures:
             _watching.enter_context(_watching_open())
             _watch_collected_files()
-        failures = _failures[folder] = {}
+        failures = _failures[folder] = _Failures()
     try:
         yield
     finally:
@@ -43,10 +64,11 @@ def raising_dropped_errors(draft: str) -> Iterator[None]:
             _failures.pop(folder, None)
             if not _failures:
                 _watching.close()
+        noted = failures.close()
     # The function may have caught the error, and then removed that file or written it again.
-    for path in walk(folder) if failures else ():
-        if error := failures.get(_mark(path.lstat())):
-            raise OSError(error.errno, error.strerror, str(path))
+    for path in walk(folder) if noted else ():
+        if number := noted.get(_mark(path.lstat())):
+            raise OSError(number, os.strerror(number), str(path))
 
 
 @contextmanager
@@ -115,8 +137,7 @@ def _note_failures(file: io.FileIO, folder: Path, failures: _Failures) -> None:
         try:
             return io.FileIO.write(file, data)
         except OSError as error:
-            # A copy, since its traceback would keep the file open.
-            failures[_mark(os.fstat(file.fileno()))] = OSError(*error.args)
+            failures.note(os.fstat(file.fileno()), error)
             raise
 
     def seek(offset: int, whence: int = os.SEEK_SET, /) -> int:

@@ -255,5 +255,28 @@ def a_function_that_saves_one_processs_local_tensors_fails():
     assert not any(run(script, 1))
 
 
+def plain_tensors_that_lack_no_shard_are_saved():
+    def script(rank):
+        model, _ = wrap("sharded")
+        own = {key: value.to_local() for key, value in model.state_dict().items()}
+        model.save(lambda at: torch.save(own, f"{at}/{rank}.pt"), "each")
+        full = [value.full_tensor() for value in model.state_dict().values()]
+        cut = full[0][: len(full[0]) // 2].clone()
+        for state in full, [each.half() for each in full], [cut, *full[1:]], [cut], {"step": 1}:
+            model.save(lambda at, state=state: rank or torch.save(state, f"{at}/0.pt"), "first")
+
+    assert not any(run(script, 1))
+
+
+def a_function_that_converts_one_processs_local_tensors_fails():
+    def script(rank):
+        model, _ = wrap("sharded")
+        own = {key: value.to_local().half() for key, value in model.state_dict().items()}
+        with pytest.raises(ringsum.SaveFailed):
+            model.save(lambda at: rank or torch.save(own, f"{at}/model.pt"), "last")
+
+    assert not any(run(script, 1))
+
+
 if __name__ == "__main__":
     main(globals())

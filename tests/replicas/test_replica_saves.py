@@ -25,8 +25,10 @@ def run():
         "a_function_that_pickles_one_processs_shards_fails",
         "shards_are_counted_in_archives_and_plain_pickles",
         "sharded_restarts_that_resume_keep_three_saves",
+        "a_function_that_saves_one_processs_local_tensors_fails",
+        "plain_tensors_that_lack_no_shard_are_saved",
         pytest.param(
-            "a_function_that_saves_one_processs_local_tensors_fails",
+            "a_function_that_converts_one_processs_local_tensors_fails",
             marks=is_open("a-save-keeps-one-shard"),
         ),
     ],

@@ -13,37 +13,67 @@ from typing import IO, Any
 import torch
 
 from ringsum.core.files import walk
+from ringsum.core.searching import missing_from
 from ringsum.core.torn_files import STREAMS
 from ringsum.replicas.pickling import sharded_tensors
 from ringsum.torch.errors import Unsupported
 
 _HEADER_BYTES, _MOST_LAYERS = 512, 4
+_DISTINCT_BYTES = 16
+"""An excerpt with fewer, as of zeros, could be found by chance."""
 _SHARD, _ZIP, _PICKLE = b"_local_tensor", b"PK\x03\x04", pickle.PROTO
+_ADVICE = "Give model.save() the state itself, or have each process write a file of its own"
 
 
-def check_no_shard_is_missing(folder: Path, reads_archives: bool) -> None:
+def check_no_shard_is_missing(
+    folder: Path, excerpts: list[list[bytes]], *, reads_archives: bool
+) -> None:
+    """Each process gives excerpts of the same weights. An archive must fit in memory twice."""
     if any(folder.rglob(".metadata")):  # `torch.distributed.checkpoint` has saved every shard.
         return
     counts: defaultdict[tuple[Any, int], Counter[Any]] = defaultdict(Counter)
-    for path in filter(Path.is_file, walk(folder)):
-        with path.open("rb") as file:
-            for each in _shards_in(file, _MOST_LAYERS if reads_archives else 1, path):
-                mesh = each.device_mesh
-                counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1
+    are_plain = True
+    for state in _states_below(folder, _MOST_LAYERS if reads_archives else 1):
+        are_plain = False
+        for each in _shards_in(state):
+            mesh = each.device_mesh
+            counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1
+    if are_plain:
+        _check_plain_tensors(folder, excerpts)
     for (shape, processes), shards in counts.items():
         if len(shards) < processes or len({*shards.values()}) > 1:
             raise Unsupported(
                 f"the function has saved only some processes' shards of a tensor of shape {shape}. "
-                "Give model.save() the state itself, or have each process write a file of its own"
+                + _ADVICE
             )
 
 
-def _shards_in(file: IO[bytes], layers: int, path: Path) -> Iterator[Any]:
-    for state in _states_in(file, layers, path):
-        # A scheduler's state may drag the whole optimizer along, which nobody reads from there.
-        for each in sharded_tensors(state, not_in=(torch.optim.Optimizer,)):
-            if not all(placement.is_replicate() for placement in each.placements):
-                yield each
+def _check_plain_tensors(folder: Path, excerpts: list[list[bytes]]) -> None:
+    """As from `to_local()`."""
+    telling = [
+        {*weight}
+        for weight in zip(*excerpts, strict=False)
+        if all(len({*each}) >= _DISTINCT_BYTES for each in weight)
+    ]
+    if len(telling) < 2:  # One table may be cut on purpose.
+        return
+    if all(0 < len(missing_from(folder, weight)) < len(weight) for weight in telling):
+        raise Unsupported(
+            f"the function has saved only some processes' shards of the weights. {_ADVICE}"
+        )
+
+
+def _shards_in(state: Any) -> Iterator[Any]:
+    # A scheduler's state may drag the whole optimizer along, which nobody reads from there.
+    for each in sharded_tensors(state, not_in=(torch.optim.Optimizer,)):
+        if not all(placement.is_replicate() for placement in each.placements):
+            yield each
+
+
+def _states_below(folder: Path, layers: int) -> Iterator[Any]:
+    for path in filter(Path.is_file, walk(folder)):
+        with path.open("rb") as file:
+            yield from _states_in(file, layers, path)
 
 
 def _states_in(file: IO[bytes], layers: int, path: Path | None = None) -> Iterator[Any]:

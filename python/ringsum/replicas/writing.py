@@ -3,10 +3,12 @@
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
+
+from torch import Tensor
 
 from ringsum.core.awaiting import fill
 from ringsum.core.errors import Error
@@ -15,6 +17,7 @@ from ringsum.replicas import pickling
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.saved_shards import check_no_shard_is_missing
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.excerpts import excerpts
 from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
@@ -61,8 +64,8 @@ class ReplicaWriter(Writer):
     ) -> None:
         super().__init__(processes.name, is_replaced)
         self._processes, self._failure_timeout = processes, failure_timeout
-        self.reads_archives = False
-        """To count their shards. One that is compressed must fit in memory twice."""
+        self.shards: Sequence[Tensor] = ()
+        """The trained parameters, if they are sharded."""
 
     def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
         def begin(_: object) -> str:
@@ -73,14 +76,18 @@ class ReplicaWriter(Writer):
                 drafting.push(opening.pop_all())
             return draft
 
-        def end(outcomes: list[tuple[Any, str | None]]) -> Any:
+        def end(outcomes: list[tuple[Any, str | None, list[bytes]]]) -> Any:
             with drafting:
-                if failures := [failure for _, failure in outcomes if failure]:
+                if failures := [failure for _, failure, _ in outcomes if failure]:
                     raise Error(failures[0])
                 if not isinstance(write, WholeState):
-                    check_no_shard_is_missing(Path(draft), self.reads_archives)
+                    theirs = [each for *_, each in outcomes]
+                    check_no_shard_is_missing(Path(draft), theirs, reads_archives=bool(self.shards))
             return outcomes[0][0]
 
+        ours: list[bytes] = []
+        with suppress(RuntimeError):  # The script may have freed its weights for an export.
+            ours = excerpts(self.shards)
         why = "its save has failed, and the other processes have not finished theirs"
         timer = threading.Timer(self._failure_timeout, self._processes.exit, [why])
         with ExitStack() as drafting:
@@ -88,7 +95,7 @@ class ReplicaWriter(Writer):
             try:
                 if failure:
                     timer.start()
-                return self._processes.call("the end of a save", end, (value, failure))
+                return self._processes.call("the end of a save", end, (value, failure, ours))
             finally:
                 timer.cancel()
 

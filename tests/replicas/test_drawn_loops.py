@@ -3,7 +3,6 @@
 import os
 
 import pytest
-from open_bugs import is_open
 from replica_cases import cases_of
 
 START, STOP = map(int, os.environ.get("LOOP_SEEDS", "0:48").split(":"))
@@ -21,6 +20,9 @@ def test_drawn_loops_have_the_gradients_and_weights_of_stock_pytorch(run, tmp_pa
     run(tmp_path, f"loops_agree_with_stock_pytorch {seed} {min(seed + AT_ONCE, STOP)}")
 
 
-@is_open("a-refused-pass-put-a-flush-past-its-checkpoint")
 def test_a_resume_is_exact_though_all_of_the_saving_step_was_refused(run, tmp_path):
     run(tmp_path, "loops_agree_with_stock_pytorch 1356 1357")
+
+
+def test_a_resume_is_exact_though_the_hooks_first_step_is_refused(run, tmp_path):
+    run(tmp_path, "loops_agree_with_stock_pytorch 1085 1086")

@@ -119,14 +119,17 @@ class Discards:
             self._owes_flush = bool(recent[0])
             self._earlier, self._latest = (self._ring.next_step - age for age in recent[1:])
 
-    def request_flush(self, make_empty_step: Callable[[], None]) -> None:
-        """While it keeps happening, nothing may be put off at all."""
-        ring = self._ring
+    def settle_owed_flush(self, make_empty_step: Callable[[], None]) -> None:
+        """Before any other request, which the empty step would bring one pass forward."""
         if self._owes_flush:
             self._owes_flush = False
             self._earlier, self._latest = self._earlier + 1, self._latest + 1
-            ring.request_flush(ring.next_step + 1)
+            self._ring.request_flush(self._ring.next_step + 1)
             make_empty_step()
+
+    def request_flush(self) -> None:
+        """While it keeps happening, nothing may be put off at all."""
+        ring = self._ring
         if ring.next_step > self._earlier + _RECENT_STEPS:
             return
         self._asked = ring.next_step + 1

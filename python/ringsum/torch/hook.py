@@ -4,6 +4,7 @@ import logging
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 import torch
@@ -37,6 +38,8 @@ from ringsum.torch.widths import for_optimizers, warn_of_harm, widths_of
 from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
+
+_GROUP_VALUES = 1 << 23
 
 
 class _Views(NamedTuple):
@@ -84,6 +87,7 @@ class HookState:
         self._scaling = Scaling(scaler, "write HookState(model, scaler=scaler)")
         self._loss_scale = self._weight = 1.0
         self._widths = widths_of(parameters, settings, self.ring.bits)
+        self._groups = _grouped(parameters.values())
         self._views: dict[int, _Views] = {}
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
@@ -185,7 +189,8 @@ class HookState:
         if bucket.index() == 0:
             self._buckets, self._loss_scale = [], self._scaling.loss_scale()
             self.ringsum_state.check_weights()
-            self._discards.request_flush(self._make_empty_step)
+            self._discards.settle_owed_flush(self._make_empty_step)
+            self._discards.request_flush()
             self._accumulation.begin_pass()
             self._weight, self._guard.objection = private.weight_in_join(self._model()), None
             self._exchange.begin(self._weight, self._loss_scale)
@@ -259,14 +264,13 @@ class HookState:
             return
         is_alike = len({step.notes.get(name) for name in self.collectives.members}) == 1
         share = 1.0 if is_alike else self._share()
-        for views in self._views.values():
-            for parameter, average in zip(views.parameters, views.averages, strict=True):
-                earlier = self._accumulation.earlier.get(parameter)
-                if not is_alike:
-                    own = torch.zeros_like(average) if earlier is None else earlier
-                    earlier = self._sum_as_ddp(own.contiguous() * share)
-                if earlier is not None:
-                    averages[parameter] = average.add_(earlier)
+        for parameter, average in self._averages().items():
+            earlier = self._accumulation.earlier.get(parameter)
+            if not is_alike:
+                own = torch.zeros_like(average) if earlier is None else earlier
+                earlier = self._sum_as_ddp(own.contiguous() * share)
+            if earlier is not None:
+                averages[parameter] = average.add_(earlier)
 
     def _after_refusal(self, refusal: BadInput) -> list[Tensor]:
         """DDP cannot go on after an error in a hook, so the script gets what DDP would give it.
@@ -294,7 +298,21 @@ class HookState:
                 if parameter.grad is not None and not has_joined:
                     average.copy_(parameter.grad)
         share = self._share()
-        return [self._sum_as_ddp(each.mul_(share)) for _, each, _ in self._buckets]
+        results = [each.mul_(share) for _, each, _ in self._buckets]
+        self._sum_in_place(self._averages())
+        return [self._sum_as_ddp(each) if each.is_sparse else each for each in results]
+
+    def _averages(self) -> dict[Tensor, Tensor]:
+        pairs = (zip(each.parameters, each.averages, strict=True) for each in self._views.values())
+        return dict(chain.from_iterable(pairs))
+
+    def _sum_in_place(self, tensors: Mapping[Tensor, Tensor]) -> None:
+        """Not by DDP's buckets. Those differ in a run's first step, and so would the rounding."""
+        for group in self._groups:
+            if parts := [tensors[parameter] for parameter in group if parameter in tensors]:
+                sums = self._sum_as_ddp(torch.cat([each.flatten() for each in parts]))
+                for part, each in zip(parts, sums.split([*map(Tensor.numel, parts)]), strict=True):
+                    part.copy_(each.view(part.shape))
 
     def _share(self) -> float:
         """This rank's, of an average."""
@@ -305,6 +323,15 @@ class HookState:
         model: Any = self._model()
         dist.all_reduce(dense := values.to_dense(), group=model.process_group)
         return dense.to_sparse(1) if values.is_sparse else dense  # Few backends sum sparse ones.
+
+
+def _grouped(parameters: Iterable[Tensor]) -> list[list[Tensor]]:
+    groups: dict[object, list[Tensor]] = {}
+    values = 0
+    for each in parameters:
+        values += each.numel()
+        groups.setdefault((values // _GROUP_VALUES, each.dtype), []).append(each)
+    return [*groups.values()]
 
 
 def _check(model: DistributedDataParallel, settings: Mapping[str, Any]) -> None:

@@ -441,8 +441,9 @@ class DataParallel(nn.Module):
         self.ringsum_state.check_weights()
         if self.ring.bits < 32:
             self._scaling.check_alone()
+        self._discards.settle_owed_flush(self._make_empty_step)
         self._flushes.before_pass(self.ring, self.progress, self._make_empty_step)
-        self._discards.request_flush(self._make_empty_step)
+        self._discards.request_flush()
         self._tell_step()
         given = self._step_weight if self._weight is None else self._weight
         if weight and given is not None:

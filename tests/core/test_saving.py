@@ -357,9 +357,7 @@ except SaveFailed as error:
 """
 
 
-@pytest.mark.parametrize(
-    "arguments", ["1 60", pytest.param("2 4", marks=is_open("a-terminated-pool-hangs-a-save"))]
-)
+@pytest.mark.parametrize("arguments", ["1 60", "2 60"])
 def test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool(out, arguments):
     command = [sys.executable, "-c", TERMINATED, *arguments.split()]
     assert b"pool was terminated" in subprocess.run(command, cwd=out, capture_output=True).stdout

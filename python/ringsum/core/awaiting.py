@@ -38,6 +38,8 @@ def _awaited(value: Any) -> Any:
         ]
     if callable(result := getattr(value, "result", None)):
         return _awaited(result())
+    if inspect.isgenerator(value) and (chunks := _chunks_of_a_pool(value)):
+        return _awaited(chunks)
     if inspect.isgenerator(value) or isinstance(value, list | tuple | set):
         return [_awaited(each) for each in value]
     # A thread that has died of a full disk looks like one that has finished.
@@ -48,6 +50,13 @@ def _awaited(value: Any) -> Any:
             "for that in the function, raise if it failed, and return None. Or return a Future"
         )
     return value
+
+
+def _chunks_of_a_pool(generator: Any) -> Any:
+    """With a `chunksize`, `imap` hides its iterator in a generator expression."""
+    frame = generator.gi_frame
+    is_a_pools = frame and frame.f_globals.get("__name__") == "multiprocessing.pool"
+    return frame.f_locals.get(".0") if is_a_pools else None
 
 
 def _result_of_a_pool(task: Any, get: Callable[[float], Any]) -> Any:

@@ -65,6 +65,10 @@ class Tally(Follower):
         """In a short step, the version of each `.grad` after the last pass."""
         self._lead = 0
         """How many batches the script had taken before its first pass."""
+        self._first_calls = 0
+        """How often it had called the wrapper by then."""
+        self._given_when_muted = 0
+        """How many it had taken before the last pass that was left out."""
         self._looked_in: int | None = None
         self._has_begun_again = self._reads_ahead = False
         self._is_behind = False
@@ -120,15 +124,18 @@ class Tally(Follower):
         is_leaking = 0 < self._muted < self._repeats and self._passes + 1 == self._count
         if self._repeats and (self._has_a_pass_each or self._has_begun_again or is_leaking):
             self._check_passes(len(turn.own))
+        if turn.own and self._may_have_muted_others():
+            raise self._cannot_tell(len(turn.own))
         if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
-        if self._count % len(turn.own) or self._have_statistics_seen_repeats():
+        summed = self._count - self._given_when_muted
+        if summed % len(turn.own) or self._have_statistics_seen_repeats():
             raise Unsupported(
                 f"this step has {len(turn.own)} batches, and {self._repeats} repeats that fill it, "
                 "which would count too. Make a backward pass for each batch, all but the last "
                 "inside no_sync(), or have an epoch fill whole steps"
             )
-        return turn.fullness * len(turn.own) / self._count
+        return turn.fullness * len(turn.own) / summed
 
     def place(self) -> object:
         return self._turn and self._source.place()
@@ -179,11 +186,22 @@ class Tally(Follower):
     def _check_passes(self, real: int) -> None:
         counted = self._passes + 1 - self._muted
         if counted > real or (counted < real and self._holds_batches):
-            raise Unsupported(
-                f"this step has {real} batches, and {self._repeats} repeats that fill it. The "
-                f"script has made {self._passes + 1} backward passes, so which were of repeats "
-                "cannot be told. Make one for each batch, or have an epoch fill whole steps"
-            )
+            raise self._cannot_tell(real)
+
+    def _may_have_muted_others(self) -> bool:
+        """Checks what `_mute` took for granted, now that the number of passes is known."""
+        passes = self._passes + 1
+        if not self._muted or passes == self._count:
+            return False
+        fits_groups_read_ahead = self._count % passes == 0 and self._lead > self._count / passes
+        return fits_groups_read_ahead or self._given_when_muted > self._repeats
+
+    def _cannot_tell(self, real: int) -> Unsupported:
+        return Unsupported(
+            f"this step has {real} batches, and {self._repeats} repeats that fill it. The "
+            f"script has made {self._passes + 1} backward passes, so which were of repeats "
+            "cannot be told. Make one for each batch, or have an epoch fill whole steps"
+        )
 
     def _notes(self, turn: Turn, step: Step | None) -> list[bytes]:
         """By rank. A step that was refused has carried none."""
@@ -197,7 +215,10 @@ class Tally(Follower):
     def _is_beginning_again(self) -> bool:
         """As after Ctrl-C, the script has made a forward pass too many, and cleared `.grad`."""
         batches = self._passes + 1 if self._has_begun_again else self._given
-        if not (self._left and self._calls > self._fewest_calls * batches):
+        expected = self._fewest_calls * batches
+        if self._fewest_calls == math.inf:  # There has been no full step to go by.
+            expected = self._first_calls * (self._passes + 1)
+        if not (self._left and self._calls > expected):
             return False
         pairs = ((p.grad, version) for p, version in self._left.items())
         is_changed = all(g is None or private.version(g) != version for g, version in pairs)
@@ -216,12 +237,12 @@ class Tally(Follower):
                 self._passes, self._muted, self._left, self._has_begun_again = 0, 0, {}, True
             self._looked_in = private.running_pass()
         if not self._passes:
-            self._lead = self._given
+            self._lead, self._first_calls = self._given, self._first_calls or self._calls
         keeps_lead = 0 < self._passes <= self._muted and self._given == self._passes + self._lead
-        keeps_lead &= self._has_a_pass_each or not self.has_begun
+        keeps_lead &= self._has_a_pass_each or not (self.has_begun or self._model.is_summing())
         is_early = (self._holds_batches or keeps_lead) and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
-            self._muted = self._passes + 1
+            self._muted, self._given_when_muted = self._passes + 1, self._given
             return torch.zeros_like(gradient)
         return None
 

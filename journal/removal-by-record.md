@@ -37,3 +37,17 @@ These were weighed, and not built. The price is that a save in which all workers
 | `gpu/src/lane.rs` | the size of a lane's memory | It holds no saved data. |
 
 The rows from `torch/checkpoint.py` down, but for `launch/scratch.py`, were found by a search and are unchanged.
+
+## Two promises of 0.2.0 that stay narrower
+
+**"The next launch removes the unfinished checkpoint."** It now names it, so each death of all in a save leaves up to one checkpoint's bytes for the user to remove. No way to restore this was safe:
+
+| remove it if | what would be lost |
+|---|---|
+| the log does not know it | Every save that is newer than a restored log, which was 0.2.0's bug. |
+| a mark says "begun", and none says "confirmed" | A backup can copy the mark before the confirmation and the files after it. |
+| some of its files are missing | A restore may still be running. A save that died after its last file would stay anyway. |
+
+**"A restart that finds no folder is refused."** That still holds for the job that was restarted: `test_a_requeue_that_finds_no_folder_is_refused_each_time` and `test_a_restart_in_the_second_is_still_refused_if_that_folder_has_gone`.
+The exception is a script's later job, which never had a folder. The old rule refused that one, unattended, after any restart in an earlier job, so it is not restored.
+Outside `ringsum run`, the sign is that this process has saved in an earlier job. If that job was lengthened while the later one's storage is unmounted, the later one starts afresh. Its checkpoints are untouched.

@@ -8,9 +8,8 @@
 
 **Fix.** The wrapper's state says that a flush is owed. Under the hook the request is the script's own, and is not saved.
 
+If every pass of the saving step was refused (draw 1356), the resumed run still flushed one pass less. It asked for the next checkpoint's flush first, and the empty step for the owed one then took that request too. The owed flush now comes first.
+
 **Cost.** None.
 
-**Still open.** In draw 1356 every pass of the saving step is refused, and the unbroken run then flushes one pass more than the resumed. `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` is expected to fail.
-In draw 1085 the hook's first step after a resume is refused, and differs by 1e-9. That is probably the order of DDP's own sum, and was not traced.
-
-**Test.** `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`.
+**Test.** `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused` and `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused`.

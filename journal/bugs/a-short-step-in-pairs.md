@@ -1,11 +1,15 @@
-# A short step loses a real batch if its first pass takes several batches and its next takes one
+# A short step miscounted its batches if a pass took several
 
-**Fixed**, unless the short step is a run's first. Ctrl-C late in such a step can also count its samples twice, as in 0.2.0. A fix caused it.
+**Found by.** An independent attempt to break the latest fixes, and then a sweep of loops: 2 to 6 batches a step in 12 groupings, read lazily, one ahead or all at once, in a run's first step or a later one, with Ctrl-C in each pass.
 
-**Found by.** An independent attempt to break the latest fixes.
+**How it showed.** A real batch was lost, counted twice, or had too little weight beside other workers'. 328 loops of the sweep were wrong in silence, 36 of them with a pass for each batch and Ctrl-C in a run's first step.
 
-**Cause.** `keeps_lead` takes that loop for one that reads ahead, whatever the last full step showed.
+**Cause.** A pass of several spare batches was counted as one. A loop whose first pass took two was taken for one that reads ahead. A repeat after Ctrl-C was seen only by comparison with a full step.
 
-**Fix.** What the last full step showed comes first.
+**Fix.** The weight follows the number of batches that are summed. At the last pass, when their number is known, the step is refused unless what was left out fits it. In a first step, the first pass shows how often the script calls the wrapper.
 
-**Test.** `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`.
+**Cost.** An interrupted first step whose passes take several batches now raises, as later ones did. No loop without Ctrl-C that was right is refused.
+
+**Still open.** 18 loops of the sweep, which all read ahead and have passes of unequal sizes. One batch and then two, read one ahead, makes the same calls as two and then one, read lazily.
+
+**Test.** `tests/pytorch/test_short_steps.py`, of which one case is expected to fail, and `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`.

@@ -8,6 +8,6 @@
 
 **Fix.** The wait looks at the pool's state once a second, and fails the save.
 
-**Cost.** It reads two private attributes of `multiprocessing`. **Still open:** with a `chunksize`, `imap` gives a plain generator, which is waited for without a limit.
+**Cost.** It reads two private attributes of `multiprocessing`, and the frame of the generator that `imap` gives with a `chunksize`.
 
-**Test.** `test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang`, and `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`, whose second case is expected to fail.
+**Test.** `test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang`, and `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`.

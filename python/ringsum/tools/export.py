@@ -76,7 +76,7 @@ def _other_values(code: Any, path: str) -> Iterator[tuple[str, Any]]:
     match code:
         case ["tensor" | "array" | "sparse" | "shard" | "tied", *_]:
             pass
-        case ["dict" | "OrderedDict" | "Counter", pairs]:
+        case ["dict" | "OrderedDict" | "Counter", pairs, *_]:
             for key, each in pairs:
                 yield from _other_values(each, f"{path}/{key}")
         case ["scalar" | "bytes", *_, value]:
@@ -102,8 +102,11 @@ def _plain(value: Any) -> Any:
     """Without the types that `torch.load` refuses by default."""
     import torch
 
+    from ringsum.torch.versions import versions_of, with_versions
+
     if isinstance(value, dict):
-        return type(value)({_uncompiled(_plain(key)): _plain(each) for key, each in value.items()})
+        plain = type(value)({_uncompiled(_plain(key)): _plain(each) for key, each in value.items()})
+        return with_versions(plain, {_uncompiled(k): v for k, v in versions_of(value).items()})
     if kind := _PLAIN_KINDS.get(type(value)):
         return kind(map(_plain, value))
     if isinstance(value, np.ndarray):

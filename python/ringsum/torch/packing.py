@@ -18,6 +18,7 @@ from ringsum.core.buffers import Buffer
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import buffer_of
+from ringsum.torch.versions import versions_of, with_versions
 
 _PLAIN = {type(None), bool, int, float, str}
 _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
@@ -33,6 +34,8 @@ class Packer:
     Args:
         is_strict: It refuses what would come back as another type, as a `defaultdict` would.
         keeps_ties: A tensor that is met again is not repeated.
+
+    With both, a module's state keeps its layers' versions.
     """
 
     def __init__(self, *, is_strict: bool = False, keeps_ties: bool = False) -> None:
@@ -53,7 +56,8 @@ class Packer:
             return ["bytes", value.hex()]
         if kind in _MAPPINGS.values():
             pairs = [[self.encode(k, path), self.encode(v, _in(path, k))] for k, v in value.items()]
-            return [kind.__name__, pairs]
+            versions = versions_of(value) if self._is_strict and self._keeps_ties else {}
+            return [kind.__name__, pairs, versions] if versions else [kind.__name__, pairs]
         if kind in _SEQUENCES.values() or kind is deque:
             ordered = sorted(value, key=repr) if kind in (set, frozenset) else value
             items = [self.encode(each, _in(path, at)) for at, each in enumerate(ordered)]
@@ -135,7 +139,8 @@ class Unpacking:
             return self._decoded[content]
         if kind in _MAPPINGS:
             pairs = ((self._decode(key, path), value) for key, value in content)
-            return _MAPPINGS[kind]({k: self._decode(v, _in(path, k)) for k, v in pairs})
+            state = _MAPPINGS[kind]({k: self._decode(v, _in(path, k)) for k, v in pairs})
+            return with_versions(state, rest[0]) if rest else state
         if kind in _SEQUENCES or kind == "deque":
             items = [self._decode(each, _in(path, at)) for at, each in enumerate(content)]
             return deque(items, rest[0]) if kind == "deque" else _SEQUENCES[kind](items)

@@ -91,5 +91,6 @@ def _read(storage: Storage, run: str) -> bytes | None:
 def _now(storage: Storage) -> float:
     renew(storage, name := f"clock-{uuid.uuid4().hex}")
     stat = storage.stat(path(name))
-    storage.remove(path(name))
+    with suppress(OSError):  # A bucket's keys need not allow it.
+        storage.remove(path(name))
     return stat.modified if stat else 0.0

@@ -3,6 +3,7 @@
 import socket
 from collections import Counter
 from collections.abc import Mapping, Set
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
@@ -149,7 +150,8 @@ class Claiming(Poll):
         lease.renew(folder.storage, member.run)
         folder.take(last.child("claim", member.run))
         if last.run:
-            folder.storage.remove(lease.path(last.run))
+            with suppress(OSError):  # The claim has been made.
+                folder.storage.remove(lease.path(last.run))
         return last.number + 1, resume
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:

@@ -34,6 +34,7 @@ class Unlistable(OSError):
     """obstore lists no folder in which anyone has made a key such as "exp//config.yaml"."""
 
 
+_PASSING = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOSPC, errno.EDQUOT
 _BUSY = "408", "429", "500", "502", "503", "504"
 _DROPPED = re.compile("IncompleteMessage|Canceled|ChannelClosed|ConnectionReset|BrokenPipe")
 _ERRORS = {
@@ -67,7 +68,7 @@ class Storage(Protocol):
 
 def may_pass(error: OSError) -> bool:
     """Unlike a wrong name or key, which is better reported at once."""
-    return isinstance(error, Outage) or error.errno in (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
+    return isinstance(error, Outage) or error.errno in _PASSING
 
 
 def storage_at(location: str) -> Storage:

@@ -227,6 +227,12 @@ def again(to, data):
         os.truncate("other", 0)
         Path(to).write_bytes(data)
 
+def forked(to, data):
+    if not os.fork():
+        pickle.dump(data, open(to, "wb", 8192))
+        os._exit(0)
+    os.wait()
+
 def write(folder):
     Path("other").write_bytes(bytes((os.statvfs(".").f_bavail - 1) * 4096))
     eval(sys.argv[1], globals(), {"to": f"{folder}/part", "data": os.urandom(5000)})
@@ -248,6 +254,7 @@ except SaveFailed as error:
         ("pickle.dump(data, lzma.open(to, 'wb'))", errno.ENOSPC),
         ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", errno.ENOSPC),
         ("os.fdopen(os.open(to, os.O_CREAT | os.O_WRONLY), 'wb', 8192).write(data)", errno.ENOSPC),
+        ("forked(to, data)", errno.ENOSPC),
         ("again(to, data)", 5000),
     ],
 )
@@ -350,9 +357,7 @@ except SaveFailed as error:
 """
 
 
-@pytest.mark.parametrize(
-    "arguments", ["1 60", pytest.param("2 4", marks=is_open("a-terminated-pool-hangs-a-save"))]
-)
+@pytest.mark.parametrize("arguments", ["1 60", "2 60"])
 def test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool(out, arguments):
     command = [sys.executable, "-c", TERMINATED, *arguments.split()]
     assert b"pool was terminated" in subprocess.run(command, cwd=out, capture_output=True).stdout

@@ -17,7 +17,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
 | [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **open**: Not tried; no test |
-| [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **partly**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`. Left: a drain, and a false failure after a whole export; no test |
 | [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
@@ -45,8 +44,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
 | [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: a tie that the script makes after the start; xfail: that test's case `TiedLater` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **partly**: `bursts_that_keep_coming_spoil_no_step_between_them`. Left: bursts of about 1,000 times or more. 28 of 196 patterns fail, against 150 in 0.2.0, but four of them passed there; xfail `test_under_join_huge_bursts_spoil_no_step_between_them` |
-| [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **partly**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end`. Left, aloud: where rank 0 may not restart. Starting it anyway lost checkpoints, and was undone; xfail `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
-| [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_a_rerun_keeps_the_ended_jobs_size_until_a_later_job_needs_all_its_workers`. Left: a script that makes a process group of all ranks waits in the rerun; xfail `test_a_rerun_has_every_rank_that_a_process_group_would_wait_for` |
 | [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
 | [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
@@ -72,9 +69,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **partly**: `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`. Left: a run's first step; no test |
 | [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **open**: Not tried; no test |
 | [a numpy constant is overwritten](bugs/a-numpy-constant-is-overwritten.md) | A resume overwrites a constant array that the state names through `torch.from_numpy` | wrong | new | **open**: Not tried; no test |
-| [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **open**: Not tried; no test |
-| [a next stage enters the last](bugs/a-next-stage-enters-the-last.md) | Two stages under one `--launch` mix after a kill, if hosts have arguments of their own | wrong | new | **open**: Not tried; no test |
-| [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: Not tried; no test |
+| [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
+| [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
@@ -84,7 +80,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
 | [K34](bugs/a-restart-waits-for-a-finished-job.md) | Without `ringsum run`, a death before the first ring, or a restart after the job's end, costs `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_death_before_the_first_ring_does_not_cost_join_timeout`, `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_killed_job_starts_again_soon_on_wholly_other_machines` |
-| [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **partly**: `test_a_spare_replaces_a_host_whose_worker_stays_frozen`. Left: a restart that hangs before it joins; xfail `test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins` |
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
 | [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them`. Left: the program still ignores a SIGTERM that Python does not send; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
 | [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`. Left: `imap` with a `chunksize`; xfail: that test's second case |
@@ -92,17 +87,19 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: after two such rounds; xfail: that test's case 2 |
 | [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: Designs were weighed, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
 | [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **open**: Not tried; no test |
+| [a drain in a resume](bugs/a-drain-in-a-resume.md) | A drain while a job reads its checkpoint can leave the rest without a quorum, and waiting | hang | new | **partly**: `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait` |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
 | [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream` (no test), and a job's only worker; xfail `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
 | [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`. Left: the integrations add some once, after `join`; no test |
 | [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
 | [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
-| [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
+| [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; xfail `test_a_finished_job_runs_again_with_a_new_command_on_some_ranks` |
 | [a late worker fails its final load](bugs/a-late-worker-failed-its-last-load.md) | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **partly**: `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`. Left, by reading: a sharded replica still reads; no test |
 | [a restart in a second stage differs](bugs/workers-disagreed-on-first-tensors.md) | A restart in a second `Job` differs if an object names constants | crash | caused by a fix | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: an object that keeps assigning the constant with which the stage began; xfail `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` |
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
-| [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; no test |
+| [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
+| [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -110,22 +107,19 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. Left: the pair, and the overlapped backward pass. Not tried; no test |
 | [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to four steps (16 under `join`), and random pruning 1.6 times | promise | known | **open**: A spike needs many bits. Pruning was not tried; xfail `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
 | [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again, since it takes 45 core-hours; no test |
-| [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; no test |
-| [K57](a-new-users-trials.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **open**: Only the bare error of `accept=None` was mended; no test |
-| [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test |
+| [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
+| [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: No fix was built; xfail `test_an_object_that_all_items_share_is_read_only_a_few_times` |
-| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **partly**: `test_a_script_can_print_into_a_pipe_while_it_saves`. Left: a line printed in the instant between a scheduler's signals to `tee` and to the launcher; no test |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
 | [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **open**: Traced, and no fix tried; xfail `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down[False]` |
 | [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: Not tried; the checks of promises list it, and `make test` has no test |
-| [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **open**: Designs were weighed; xfail `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release` |
+| [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
-| [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; no test |
+| [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; xfail `test_a_leaver_returns_by_another_command` |
 | [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **open**: Not tried; no test |
 | [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **open**: Not tried; no test |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
-| [a wrong authority is not named](bugs/a-wrong-authority-is-not-named.md) | With a member of etcd down, a wrong certificate authority is named late or never | promise | caused by a fix | **open**: Not tried; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
@@ -135,7 +129,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K65](attacks-on-lockstep-and-shares.md) | Five of 77 jobs on replicas had a late large error, and two were not traced | lead/test | known | **open**: Not tried; no test |
 | [K66](attacks-on-the-cores-fixes.md) | 256 workers once took 29 s to recover after a heal, and five joiners and a ring of two once stood still for 58 s | lead/test | known | **open**: Not tried; no test |
 | [K68](bugs/reported-and-not-yet-reproduced.md) | Five failures from before the redesign were never reproduced, among them a joiner with no state for 120 s and a false `CallMismatch` | lead/test | known | **open**: Not tried; no test |
-| [K69](waits-in-vain.md) | The launcher once gave 75 for a script's own error, and a `Job` under agents once stalled for 120 s; each has a fix, but no log confirms its cause | lead/test | known | **open**: Not tried; no test |
+| [K69](waits-in-vain.md) | The launcher once gave 75 for a script's own error, and a `Job` under agents once stalled for 120 s; each has a fix, but no log confirms its cause | lead/test | known | **open**: Both logs are gone, so neither sighting can be traced or given an xfail. The first's likely cause has `test_a_scripts_own_error_gives_the_code_though_its_process_is_slow_to_end`, and the second's [was staged and fixed](a-ring-that-only-a-resume-mends.md) |
 | [K70](promise-checks.md) | A mount that only seems to take writes might give a run that cannot save | lead/test | known | **open**: Not tried; no test |
 | [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: It is so. No fix was built; xfail `test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_way` |
 | [K73](what-is-still-inferred.md) | Discarded steps, interrupts, scalers and optimizers' widths are inferred, so an odd script may fool them | lead/test | known | **open**: Only a turn's passes are no longer guessed; no test |
@@ -158,6 +152,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns. Left: that rule excuses parted turns even with no fault |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **fixed**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`, `test_with_no_restarts_no_host_runs_the_script_again_after_a_drain`, `test_each_run_after_a_jobs_end_counts_as_a_restart` |
 | [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **fixed**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`, and, where nodes share Slurm's submit folder, `test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **fixed**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all` |
 | [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **fixed**: `lightning_shows_sigterm_to_every_workers_hooks`, `lightning_shows_sigterm_to_the_training_step_in_which_it_comes` |
@@ -180,9 +175,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [undoing a rollback (best)](bugs/an-undone-rollback-loses-the-best.md) | A rollback that is undone has cost the best checkpoint | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best` |
 | [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
 | [a healthy table is written off](bugs/a-healthy-table-is-written-off.md) | A healthy sparse table's residual is written off | loss | new | **fixed**: `a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual` |
-| [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
+| [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts` |
 | [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
+| [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **fixed**: `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0`, `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
+| [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **fixed**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none` |
+| [a next stage enters the last](bugs/a-next-stage-enters-the-last.md) | Two stages under one `--launch` mix after a kill, if hosts have arguments of their own | wrong | new | **fixed**: `test_a_hosts_next_stage_takes_no_seat_in_the_one_that_it_was_killed_or_drained_in` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **fixed**: `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. No client can see two stores behind one URL, or a restored memory; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **fixed**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`, `test_a_discard_holds_if_that_restart_dies_as_soon_as_it_has_contributed` |
 | [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **fixed**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`, `a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column` |
@@ -191,12 +189,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [cancelling gradients in lockstep](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | In lockstep, gradients that cancel between workers keep a large error, and get no more bits | wrong | new | **fixed**: `test_gradients_that_cancel_get_more_bits_in_lockstep` |
 | [a load that zeroes first](bugs/a-load-that-zeroes-first.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **fixed**: `test_a_rollback_to_the_older_of_two_checkpoints_of_a_step_loses_the_newer_run` |
-| a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **fixed**: `test_a_script_runs_again_if_a_lost_host_had_rank_0_or_may_have_begun_its_end` ([account](bugs/a-kill-cuts-the-export.md)) |
+| a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **fixed**: `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0` ([account](bugs/a-kill-cuts-the-export.md)) |
 | [shared tensors (detached)](bugs/a-load-cut-off-a-view.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached, bare or as an array | wrong | caused by a fix | **fixed**: `test_a_shared_tensor_is_filled_however_its_object_gives_it` |
 | [swapped tensors](bugs/a-load-made-swapped-tensors-alike.md) | An object that swaps two tensors, and loads by copying, resumes with both alike | wrong | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
 | [a sample before a reads own loader](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample opens a file whose offset the forks of a `read`'s own `DataLoader` then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_nothing_that_a_streams_own_loader_would_inherit` |
 | [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **fixed**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`, `test_an_outage_from_the_launch_to_the_first_evaluation_costs_none_of_its_batches` |
-| [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **fixed**: `test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again` |
+| [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **fixed**: `test_an_export_that_is_cut_off_after_an_earlier_loss_is_left_to_the_resume` |
 | [an overflow is missed](bugs/a-scaler-missed-an-overflow.md) | A scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | wrong | new | **fixed**: `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step`, `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow` |
 | an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **fixed**: `test_an_evaluation_without_loaders_keeps_its_open_file_to_itself` |
 | a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` |
@@ -290,7 +288,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning checkpoint of a resumed validation has no order](bugs/a-save-before-a-resumes-first-batch-had-no-order.md) | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **fixed**: `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch` |
 | [a drained host sums its next stage into this one](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a shell with a rank returns](bugs/a-restarted-shell-enters-its-second-job.md) | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **fixed**: `test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job` |
-| [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
+| [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts` |
 | [a drain skips the next stage](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | After a drain, the next stage under that `--launch` exits with 0, and never runs | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a launchs name used again runs nothing](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A loop that uses a `--launch` and its command again exits with 0, and runs nothing, where 0.2.0 ran it | wrong | caused by a fix | **no bug**: `--launch` has always promised that. The changelog has the upgrade step |
 | [compare forms (list)](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the first of a printed list of losses | wrong | caused by a fix | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
@@ -329,11 +327,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning reopened epoch skips its start hook](bugs/a-reopened-epoch-skipped-its-start.md) | After a stop, Lightning's resume runs no `on_train_epoch_start` | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_runs_an_epochs_start_after_a_stop` |
 | [a stale pwd mixes two folders](bugs/a-stale-pwd-mixes-two-folders.md) | One command in two folders was taken for one job | wrong | caused by a fix | **fixed**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job` |
 | [lightning only some ranks reopen the epoch](bugs/only-some-ranks-reopened-an-epoch.md) | With a callback on one rank, Lightning's ranks resume a stop in different epochs | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_a_stop_alike_if_one_worker_has_a_callback` |
+| [a drill passes undeclared patience](bugs/a-drill-passes-undeclared-patience.md) | The drill passes a script whose counter for early stopping is not declared | wrong | new | **fixed**: `test_an_undeclared_counter_that_only_stops_the_job_is_found` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
 | [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
 | [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
+| [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **fixed**: `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, `test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins` |
 | [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **fixed**: `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
 | [K32](bugs/a-cut-off-ring-gets-a-rival.md) | A healthy ring stops after 450 s without its store, until that is back | hang | known | **no bug**: The lease is what keeps a cut-off run from stepping beside its successor. The guarantees state it, and the brief lets steps be delayed |
 | [K37](bugs/a-death-between-two-jobs-gets-no-restart.md) | `ringsum run` does not restart a worker that dies between a script's two jobs | hang | known | **fixed**: `test_a_worker_that_dies_between_them_comes_back_and_begins_the_second` |
@@ -403,7 +403,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an interrupted take copy kills its worker](bugs/an-interrupted-take-copy-kills-its-worker.md) | After `take_copy()` has raised, the next `catch_up()` ends the worker | crash | new | **fixed**: `test_a_copy_that_was_asked_for_in_a_stopped_ring_comes_once_that_goes_on` |
 | [a restart fails a shells next job](bugs/a-restart-fails-a-shells-next-job.md) | After a restart in a shell's first `Job`, its second is refused for its new folder | crash | new | **fixed**: `test_a_restart_in_a_shells_first_command_lets_its_second_begin` |
 | [healthy workers are killed as left behind](bugs/healthy-workers-are-killed-as-left-behind.md) | Healthy workers are killed after another's shell has retried a script with two `Job`s | crash | caused by a fix | **fixed**: `test_a_worker_that_has_passed_a_job_twice_gets_no_other_killed` |
-| [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **fixed**: `test_a_command_that_always_differs_may_return_after_a_reboot_but_not_a_drain` |
 | [a score moves a tensor](bugs/a-score-changed-the-header.md) | A score that replaces an object's tensor by an equal one makes the workers' saves differ | crash | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken` |
 | [a last stage is listed after stop](bugs/a-growing-dataset-is-an-epoch-late.md) | A job fails by listing its shards after a task has stopped it | crash | caused by a fix | **fixed**: `test_a_task_may_stop_the_job_and_leave_no_shards_to_list` |
 | [an own schedulers plain resume](bugs/an-own-schedulers-change-went-unseen.md) | A plain resume is refused if a script's own scheduler holds a number of its launch | crash | caused by a fix | **fixed**: its cause was undone; no test |
@@ -416,6 +415,10 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a reruns late worker is refused](bugs/a-reruns-late-worker-is-refused.md) | A job that was run again refused a late rank | crash | caused by a fix | **fixed**: `a_job_that_is_run_again_bars_no_rank_that_has_a_command_of_its_own` |
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
+| [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder` |
+| [K57](bugs/poor-messages.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **fixed**: `test_options_that_make_no_sense_are_refused`. The advice and the MTU needed no change: `test_a_path_that_narrows_after_the_first_step_is_named` |
+| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_into_a_pipe_while_it_saves`, `test_a_script_can_print_though_a_scheduler_signals_its_tee_before_the_launcher` |
+| [a wrong authority is not named](bugs/a-wrong-authority-is-not-named.md) | With a member of etcd down, a wrong certificate authority is named late or never | promise | caused by a fix | **fixed**: `test_a_bad_certificate_is_named_though_the_other_member_is_down` |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **fixed**: [by its neighbours' word](bugs/an-overloaded-member-is-evicted-with-the-silent.md); the script `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **no bug**: A dead worker's file cannot tell whether its last step committed, so a possible loss is announced. The timer was mended before 0.2.0: `test_a_worker_that_is_on_its_way_back_is_not_written_off` |
 | [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **fixed**: `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
@@ -473,6 +476,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a log ends in a gap](bugs/a-log-that-ends-in-a-gap-hid-its-checkpoints.md) | If a restored log ends in a gap, the launch names none of its whole checkpoints | promise | new | **fixed**: `test_nothing_that_operators_do_makes_a_launch_lose_a_file` |
 | [a forked lockstep worker exits 0 after a loss](bugs/a-forked-worker-exited-0-after-a-loss.md) | A forked worker that catches `WorkerLost` exits with 0 | promise | new | **fixed**: `test_a_forked_worker_that_swallows_a_loss_exits_with_75` |
 | [a warning is lost in a start](bugs/a-warning-is-lost-in-a-start.md) | SIGUSR1 or SIGUSR2 is lost if it comes while a stalled launcher starts a worker | promise | new | **fixed**: `test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it` |
+| [the doctor counts one worker a host](bugs/the-doctor-counts-one-worker-a-host.md) | The doctor passes a host that has memory for only one of its workers | promise | new | **fixed**: `test_all_of_a_hosts_workers_share_its_memory_and_its_room` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |
 | [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `make faults` |
@@ -482,3 +486,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save_of_a_ring` |
 | lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **no bug**: [Batches by frames vary in size anyway](bugs/lengths-ignores-drop-last.md), and no sample is lost |
 | [a test of signals is flaky](bugs/a-test-of-signals-draws-too-few.md) | A test of signals sometimes draws too few | lead/test | new | **fixed**: The test was changed: `test_signals_and_forks_at_any_moment_break_no_promise` |
+| [the labs rollback might not happen](bugs/the-labs-rollback-might-not-happen.md) | The lab's fault `rollback` ended without a rollback in about one run of 30 | lead/test | new | **fixed**: `test_a_cached_residual_does_not_outlive_a_rollback_or_its_files` |
+| [a forgery could change nothing](bugs/a-forgery-could-change-nothing.md) | A test of the checker forged a residual of zero, which changes nothing | lead/test | new | **fixed**: `test_a_doctored_record_is_caught` |
+| [a restart waits for a frozen worker](bugs/a-restart-waits-for-a-frozen-worker.md) | Timers took 3.9 s of a restart's 5 s, so its test could fail under load | lead/test | new | **fixed**: `test_a_restart_does_not_wait_for_the_last_words_of_a_frozen_worker` |

@@ -1120,3 +1120,26 @@ At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one
 | the same, shorter | 284, 300 | 300 | 175 s | 16 s, and 105 s. |
 
 The last three sum 4 MB as float32, and their median step took 0.3 s. No step of any took over 8.6 s.
+
+## 2027-01-09, at 712eff72
+
+Someone who had not written the code ran 240 jobs of 2 to 13 workers, 81 of them on etcd, through about 7,900 faults, and checked the record with a checker of their own.
+The faults were kills, pauses, cuts, resets, leaves, damaged residuals, and stores that were killed, emptied or put back. All workers agreed on all 134,954 steps, and each of 390,466 gradients counted once.
+Small scripts checked what a record cannot show. The numbers are those of the 95 promises that were listed for 0.2.0, and the verdicts are model-labelled. "In part" means that only some clauses were checked.
+
+| verdict | promises |
+|---|---|
+| held | 1, 2, 3, 4, 7, 8, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 28, 29, 31, 35, 38, 48, 49, 50, 51, 54, 57, 58, 72, 78, 84, 91 |
+| held in part | 10, 11, 23, 27, 30, 32, 34, 36, 37, 39, 41, 42, 43, 44, 45, 46, 47, 52, 53, 55, 56, 59, 60, 61, 62, 66, 67, 71, 74, 76, 77, 79, 80, 81, 82, 83, 85, 86, 87, 88, 90, 93, 94, 95 |
+| broke | 6, 26, 33, 40 |
+| not checked | 5, 9, 63, 64, 65, 68, 69, 70, 73, 75, 89, 92 |
+
+One bug broke all four: past discards were in the digest on which members vote, so a restart could copy a minority's flipped bit. It has a fix since.
+
+Leads that nobody has followed:
+
+- `StaleGradient.counted` was once true for a call that had abstained.
+- If every holder of the state calls `take_copy()` at once, the ring stands still past `step_timeout`, with no error.
+- Interrupts every 10 to 30 ms stalled 10 of 20 jobs. One every 0.7 s stalled none of 4.
+- Outside lockstep, with `straggler_wait=inf`, reset links changed later bits in one run.
+- A dropped part of a residual reaches `write_offs` some steps late, and a `state_dict()` in between says `exact`.

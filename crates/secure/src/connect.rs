@@ -4,11 +4,16 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 
 use tokio::io::AsyncReadExt;
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
+use crate::listener::STRANGER_GRACE;
 use crate::{Secret, Stream, WELCOME};
 
-/// A crowded listener hangs up on its slowest handshakes, and may take ours for one of them.
+/// A crowded listener hangs up on its slowest handshakes. While either end is short of processor
+/// time, it may take ours for one of them again and again.
+const REDIALS_WHEN_SLOW: usize = 32;
+/// After a hang-up that came too soon for that.
 const REDIALS: usize = 4;
 
 /// Why [`connect`] failed.
@@ -41,13 +46,16 @@ pub async fn connect_from(
 ) -> Result<Stream, ConnectError> {
     let kind = |ip: IpAddr| (ip.is_ipv4(), ip.is_loopback());
     let source = source.filter(|&source| kind(source) == kind(address.ip()));
-    let mut outcome = dial(source, address, secret).await;
-    for _ in 0..REDIALS {
-        if !outcome.as_ref().is_err_and(hung_up) {
-            break;
+    let mut redials = 0;
+    let outcome = loop {
+        let began = Instant::now();
+        let outcome = dial(source, address, secret).await;
+        let most = if began.elapsed() < STRANGER_GRACE { REDIALS } else { REDIALS_WHEN_SLOW };
+        if redials >= most || !outcome.as_ref().is_err_and(hung_up) {
+            break outcome;
         }
-        outcome = dial(source, address, secret).await;
-    }
+        redials += 1;
+    };
     outcome.map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => ConnectError::WrongSecret,
         _ if error.kind() == ErrorKind::ConnectionRefused => ConnectError::Refused,

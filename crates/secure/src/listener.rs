@@ -31,7 +31,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long it may last when there is none, once the caller has shown a fresh ticket.
 const PEER_GRACE: Duration = Duration::from_secs(1);
 /// The same, until then.
-const STRANGER_GRACE: Duration = Duration::from_millis(20);
+pub(crate) const STRANGER_GRACE: Duration = Duration::from_millis(20);
 /// At least so many spent tickets are remembered, and at most twice as many.
 const TICKETS_KEPT: usize = 100_000;
 

@@ -109,6 +109,26 @@ async fn a_thousand_peers_that_dial_at_once_are_all_accepted_even_if_accept_is_c
 }
 
 #[tokio::test]
+async fn a_peer_that_is_taken_for_an_idler_again_and_again_gets_in() {
+    let echo = Echo::start();
+    let door = tokio::net::TcpListener::bind(LOOPBACK).await.unwrap();
+    let (address, behind) = (door.local_addr().unwrap(), echo.address);
+    tokio::spawn(async move {
+        for calls in 0.. {
+            let (mut caller, _) = door.accept().await.unwrap();
+            tokio::spawn(async move {
+                if calls < 20 {
+                    return tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+                let mut listener = TcpStream::connect(behind).await.unwrap();
+                _ = tokio::io::copy_bidirectional(&mut caller, &mut listener).await;
+            });
+        }
+    });
+    connect(address, &secret()).await.unwrap();
+}
+
+#[tokio::test]
 async fn garbage_and_huge_lengths_get_a_hang_up() {
     let echo = Echo::start();
     let noise: Vec<u8> =

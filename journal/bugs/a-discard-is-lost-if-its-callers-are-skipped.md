@@ -11,6 +11,6 @@ With a newcomer in a flat ring, one late worker was enough.
 
 **Cost.** Leavers and joiners that alone are enough for `min_workers` wait for one other member, as they do in a ring that skips nobody.
 
-**Not covered,** by reading: every worker that was on time for the step dies and restarts, while all the others are still so far behind that they abstain unasked.
+**No bug.** We suspected that the mark is lost if every worker that was on time restarts, while the others abstain unasked. But a restart needs a new view, in which nobody abstains without a cutoff. `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` passed with no change.
 
 **Tests.** `test_a_leaver_does_not_flush_a_step_that_the_others_have_yet_to_judge`, `test_a_restart_does_not_go_on_alone_from_a_step_that_is_yet_to_be_judged` and `test_a_discard_holds_for_a_late_worker_that_relays_a_newcomers_gradient`.

@@ -8,6 +8,8 @@
 
 **Cause.** A ring of under 34 skips only after a round in which most members had gradients, so that it waits for loaders that start, and for a `Job`'s tasks.
 
-**Fix.** After one such round it now skips once it has waited a tenth of `step_timeout`. After two or more it still waits for good. A task may rightly take minutes, and a ring that spun on without it would evict its worker.
+**Fix.** The attendance now tells whether some member has a gradient in this very round. If so, a late member is skipped after a tenth of `step_timeout`. A first fix guessed that from the round before the last, and failed after two empty ones.
 
-**Test.** `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`, whose case of two empty steps is expected to fail.
+**Left.** A round that has no gradient itself, and follows another, still waits. A task may rightly take minutes, and a ring that spun on without it would evict its worker. The first fix skipped in the second such round, and this one does not.
+
+**Test.** `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. `test_a_small_ring_skips_a_hung_script_in_its_second_empty_step` is expected to fail.

@@ -9,4 +9,4 @@ and the flush that they had asked for was made from its start by the ten that st
 
 **Fix.** None was tried, and the bound is unchanged.
 
-**Test.** None, for lack of time.
+**Test.** `test_no_flush_is_made_for_a_leaver_that_has_been_interrupted` is expected to fail. It shows the needless flush, and not the time that it takes.

@@ -14,4 +14,4 @@
 
 **Cost.** A link at 40% to 50% needs a second probe, and one that delays a step by under a second is found a step or more later.
 
-**Test.** `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. None shows what is left.
+**Test.** `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. None shows what is left, since the reading has not been traced. A lead: a probe's rate is divided by up to 11 for lost packets, even if its own flood caused the losses, and 10 Mbit/s over 11 is the 0.9 that was read.

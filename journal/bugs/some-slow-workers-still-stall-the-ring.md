@@ -12,4 +12,4 @@
 
 **Cost.** A brief outage of many scattered workers now evicts them, and they must replay.
 
-**Test.** The script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. None shows the other two cases.
+**Test.** The script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` is expected to fail. None shows the backward pass.

@@ -219,12 +219,23 @@ def test_a_discard_holds_for_a_late_worker_that_relays_a_newcomers_gradient(job)
     assert late.name in step.skipped and is_a_flush_of_ones_alone(step)
 
 
-NEEDS_A_VIEW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="until the end, only a new view lists it"
-)
+def test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out(job):
+    settings = {"min_workers": 1, "straggler_wait": 0.3}
+    judge, victim = rings = job.found(2, SHAPES, **settings)
+    victim.request_flush(3)
+    job.each(rings, ones)
+    assert [train(victim).skipped for _ in range(2)] == [("w0",)] * 2
+    until(lambda: judge.behind == 3)  # It abstains from the next step unasked.
+    crash(victim)
+    going_on = job.start(ones, job.join("w1", SHAPES, workers=2, **settings))
+    give_time_to_end(going_on)
+    for step in judge.catch_up():
+        if step.number == 2:
+            judge.discard(step)
+    assert is_a_flush_of_ones_alone(ones(judge))
 
 
-@pytest.mark.parametrize("closes", [True, pytest.param(False, marks=NEEDS_A_VIEW)])
+@pytest.mark.parametrize("closes", [True, False])
 def test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down(job, closes):
     *others, late = rings = job.found(3, SHAPES, straggler_wait=1)
     job.each(rings, train)
@@ -235,6 +246,8 @@ def test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down(job,
         job.each(others, train)
     if closes:
         others[0].close()
+    else:
+        until(lambda: len(others[0].write_offs) > 1)  # The first is the discard's.
     assert late.name in [lost.worker for lost in others[0].write_offs]
 
 

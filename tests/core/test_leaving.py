@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
-from open_bugs import is_open
+from open_bugs import given, is_open
 from support import until
 from threaded_job import SHAPES, Job, Tensors, copy, crash, gradient, norm_of, total
 
@@ -69,13 +69,29 @@ def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(jo
 
     def come_back(ring: ringsum.Ring) -> None:
         while True:
-            list(ring.catch_up())
+            assert all(missed.members for missed in ring.catch_up())
             step = ring.allreduce(gradient(SHAPES, ring.next_step), note=b"end" * leaving.done())
             if any(step.notes.values()):
                 return
 
     job.start(job.each, others, come_back).result(45)
     assert leaving.result() and not any(ring.write_offs for ring in rings)
+
+
+def test_the_last_member_is_told_that_the_job_ends_though_the_other_is_written_off(job: Job):
+    leaver, _ = rings = job.found(2, min_workers=1, step_timeout=2, write_off_after=1)
+    job.step(rings)
+    until(lambda: leaver.allreduce(gradient(SHAPES, 0)) and leaver.write_offs)
+    assert leaver.leave(math.inf) is False
+    assert [lost.worker for lost in leaver.write_offs] == ["w1"]
+
+
+def test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush(job: Job) -> None:
+    *leavers, _ = rings = job.found(3, min_workers=1, step_timeout=2, bits=32)
+    job.step(rings)
+    job.step(leavers)
+    job.coordinator.close()  # So no view can let one go before the other.
+    assert not all(job.each(leavers, lambda ring: ring.leave(4)))
 
 
 def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> None:
@@ -94,6 +110,19 @@ def test_abstainers_make_no_step_while_the_only_gradient_is_late(job: Job) -> No
     job.step(rings)
     steps = [job.start(ring.begin().finish) for ring in abstainers]
     assert not futures.wait(steps, timeout=60).done
+
+
+def test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most(job: Job) -> None:
+    late, *abstainers = rings = job.found(3, straggler_wait=0.3, min_workers=2)
+    job.step(rings)
+    for _ in range(3):
+        job.each(abstainers, lambda ring: ring.begin().finish())
+    for number in (4, 5):
+        steps = [job.start(ring.begin().finish) for ring in abstainers]
+        assert not futures.wait(steps, timeout=1.5).done
+        list(late.catch_up())
+        assert late.allreduce(gradient(SHAPES, number)).number == number
+        assert [step.result().members for step in steps] == [("w0",)] * 2
 
 
 def test_a_skipped_worker_leaves_with_its_residual(job: Job) -> None:
@@ -192,6 +221,17 @@ def test_a_leaver_whose_flush_does_not_come_is_written_off_on_every_member(job: 
     assert not leaver.leave(timeout=0.2)
     job.step(others)
     until(lambda: all(ring.write_offs == [lost] for ring in rings))
+
+
+@is_open("an-interrupted-leave-repeats-the-flush")
+def test_no_flush_is_made_for_a_leaver_that_has_been_interrupted(job: Job) -> None:
+    *others, leaver = rings = job.found(3)
+    job.step(rings)
+    leaving = job.start(leaver.leave)
+    job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
+    leaver._core.cancel()
+    given(leaving.exception(), "the leave is interrupted")
+    assert not job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 2)))[0].flushed
 
 
 def test_a_leaver_that_misses_a_rollback_does_not_keep_the_job_from_going_on(job: Job) -> None:

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
+from open_bugs import is_open
 from support import until
 from threaded_job import Job, bits_of, crash, gradient
 
@@ -142,6 +143,18 @@ def test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators(j
     for name in ("w1", "w2"):
         job.start(job.join, name, workers=3, join_timeout=8)
     survivor.allreduce(gradient(survivor.shapes, 0))
+
+
+@is_open("each-hang-costs-a-timeout")
+def test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind(job: Job) -> None:
+    fast, slow = rings = job.found(2, {"g": (100,)}, min_workers=1, step_timeout=2)
+    job.step(rings)
+    for _ in range(1000):
+        for _ in range(2):
+            step = job.start(fast.allreduce, gradient(fast.shapes, 0))
+            until(lambda step=step: step.done() or (len(fast.members) == 2 and slow.behind > 8))
+            assert step.done()
+        slow.allreduce(gradient(slow.shapes, 0))
 
 
 def test_a_worker_that_is_on_its_way_back_is_not_written_off(job: Job) -> None:

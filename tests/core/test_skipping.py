@@ -208,9 +208,7 @@ def test_by_default_four_workers_wait_for_one_that_evaluates_though_it_can_catch
     job.each(job.found(4), train)
 
 
-@pytest.mark.parametrize(
-    "empty", [0, 1, pytest.param(2, marks=is_open("a-small-ring-skips-nobody-after-an-empty-step"))]
-)
+@pytest.mark.parametrize("empty", [0, 1, 2, 5])
 def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, empty: int):
     def step(ring: ringsum.Ring, abstains: bool = False) -> ringsum.Step:
         list(ring.catch_up())
@@ -221,6 +219,18 @@ def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, 
     for _ in range(empty):
         job.each(rings, lambda ring: step(ring, abstains=True))
     assert job.each(others, step)[0].skipped == (hung.name,)
+
+
+@is_open("a-small-ring-skips-nobody-after-an-empty-step")
+def test_a_small_ring_skips_a_hung_script_in_its_second_empty_step(job: Job) -> None:
+    def abstain(ring: ringsum.Ring) -> ringsum.Step:
+        list(ring.catch_up())
+        return ring.begin().finish()
+
+    *others, hung = rings = job.found(3, straggler_wait="auto", step_timeout=4)
+    job.step(rings)
+    job.each(rings, abstain)
+    assert job.each(others, abstain)[0].skipped == ("w0", "w1", hung.name)
 
 
 def test_a_ring_of_34_skips_by_default(job: Job) -> None:

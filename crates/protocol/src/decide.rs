@@ -14,6 +14,7 @@ use crate::view::{
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
+const STRAYS_KEPT: usize = 16;
 
 /// A worker that asks for admission.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -407,6 +408,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         start: Position::default(),
         members: Vec::new(),
         absent: Vec::new(),
+        strays: Vec::new(),
         write_offs: Vec::new(),
         restored: false,
         split: Split::No,
@@ -442,13 +444,16 @@ impl View {
         let zero = ResidualVersion { opened: self.ring.number, ..ResidualVersion::default() };
         let version = self.absentee(name).map_or(zero, |absentee| absentee.version);
         self.absent.retain(|absentee| absentee.worker.name != *name);
+        self.strays.retain(|stray| stray != name);
         self.members.push(Member { worker: candidate.worker.clone(), version, slow: false });
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {
         let (Position { step, epoch, .. }, ring) = (self.start, self.ring.number);
-        let lost = self.absent.extract_if(.., |a| lost(a));
-        let owed = lost.filter(|a| !a.version.is_zero(epoch) && a.norm != 0.0);
+        let lost = Vec::from_iter(self.absent.extract_if(.., |a| lost(a)));
+        let strays = lost.iter().filter(|a| a.reason.may_return());
+        self.strays.extend(strays.map(|a| a.worker.name.clone()));
+        let owed = lost.into_iter().filter(|a| !a.version.is_zero(epoch) && a.norm != 0.0);
         let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
         self.write_offs.extend(write_offs);
     }
@@ -467,6 +472,7 @@ impl View {
         let surplus = self.write_offs.len().saturating_sub(WRITE_OFFS_KEPT);
         let old = self.write_offs.iter().take_while(|lost| lost.ring != self.ring.number).count();
         self.write_offs.drain(..surplus.min(old));
+        self.strays.drain(..self.strays.len().saturating_sub(STRAYS_KEPT));
         self
     }
 }

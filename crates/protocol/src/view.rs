@@ -305,6 +305,8 @@ pub struct View {
     /// In ring order: by rack, then by machine, then by name.
     pub members: Vec<Member>,
     pub absent: Vec<Absentee>,
+    /// The latest absentees that were written off though they may be alive, and have not come back.
+    pub strays: Vec<String>,
     /// The most recent, oldest first.
     pub write_offs: Vec<WriteOff>,
     /// It was written to a store that had lost the view before it, or could not vouch for that.

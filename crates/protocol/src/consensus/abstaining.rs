@@ -30,9 +30,7 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
-    /// The round before the last had most members' gradients.
-    was_weighed: bool,
-    /// So has this one probably, and it has waited longer for our caller than a loader takes to start.
+    /// A gradient has waited in this round for longer than our caller's loader takes to start.
     is_long_awaited: bool,
     /// Our caller has asked for the rounds that it missed, and so can get back in step.
     catches_up: bool,
@@ -79,6 +77,11 @@ impl Consensus {
     /// Our caller computes a batch again if it is skipped.
     pub fn set_repeats_work(&mut self) {
         self.skipping.participation.slowness.repeats_work = true;
+    }
+
+    /// Our caller's rounds must go on without the late even if nobody has a gradient.
+    pub fn set_needs_empty_rounds(&mut self) {
+        self.skipping.participation.needs_empty_rounds = true;
     }
 
     /// Our caller has finished a gradient for `round`, which may be over.
@@ -197,8 +200,9 @@ impl Consensus {
         {
             self.hear_cutoff(generation, cutoff);
         }
-        self.skipping.is_long_awaited |=
-            self.skipping.was_weighed && self.waited_for_us(now) >= self.timing.step_timeout / 10;
+        self.skipping.is_long_awaited |= self.skipping.catches_up
+            && self.skipping.attendance.cutoff.has_gradient
+            && self.waited_for_us(now) >= self.timing.step_timeout / 10;
         let idle_for = self.skipping.participation.idle_for();
         if self.role() == Role::Abstains && idle_for >= self.timing.step_timeout {
             return self.excuse(Reason::Idle, now);
@@ -220,7 +224,7 @@ impl Consensus {
             if attempt.is_some() {
                 participation.decide(&attendance.cutoff, now);
             }
-            attendance.hear_own(&participation.count(rank, is_cheap), now);
+            attendance.hear_own(&participation.count(rank, round, is_cheap), now);
             if !attendance.announce(waiting, now) {
                 break;
             }
@@ -354,13 +358,13 @@ impl Consensus {
         summary: Option<&Summary>,
         now: Duration,
     ) -> MemberSet {
-        self.skipping.was_weighed = self.skipping.participation.is_weighed;
         self.skipping.is_long_awaited = false;
         summary.inspect(|summary| self.weigh_our_trainer(summary, now));
-        let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
+        let Skipping { participation, attendance, pace, some_may_rest, voted, .. } =
+            &mut self.skipping;
         let skipped = attendance.cutoff.skipped.take().expect("we were ready");
         let round = attendance.generation.round;
-        participation.commit(round, now);
+        participation.commit(round, voted.1, now);
         pace.note_commit(now);
         *some_may_rest = skipped.len() > 0;
         self.open_attendance(Generation { round: round + 1, restarts: 0 });

@@ -95,6 +95,7 @@ impl Consensus {
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         self.tick_farewell(now);
         self.stay.until.take_if(|until| now >= *until);
+        self.cast_withheld_vote(now);
         if self.is_needed() {
             return;
         }

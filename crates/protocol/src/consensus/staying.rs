@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use super::Consensus;
-use crate::view::View;
+use super::{Consensus, Phase};
+use crate::commit_tree::Vote;
+use crate::roll::Roll;
+use crate::view::{Attempt, Reason, View};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Stay {
     /// How long we will stay, until that time has come.
     pub until: Option<Duration>,
@@ -20,6 +22,8 @@ pub(super) struct Stay {
     /// The last commit found that we could go. Our flush is then asked for, even if a view change
     /// has since voided the count.
     pub was_spare: bool,
+    /// Our vote on an attempt of leavers alone, while we wait for an absent worker.
+    withheld: Option<Box<(Attempt, Vote, Roll)>>,
 }
 
 impl Consensus {
@@ -36,16 +40,48 @@ impl Consensus {
 
     /// Whether all of a ring are leaving that has gone on without a worker which may return.
     fn is_the_last(&self) -> bool {
-        let (members, absent) = (self.view.members.len(), &self.view.absent);
-        self.rank().is_some()
-            && (members == 1 || self.stay.leavers >= Some(members))
-            && absent.iter().any(|it| it.reason.may_return())
+        self.view.absent.iter().any(|it| it.reason.may_return()) && self.are_all_leaving()
+    }
+
+    fn are_all_leaving(&self) -> bool {
+        let members = self.view.members.len();
+        // One that has no residual goes without a vote.
+        let is_going = |rank| match &self.phase {
+            _ if rank == self.rank => true,
+            Phase::Stopped(change) => change.reports.excused.get(&rank) == Some(&Reason::Left),
+            _ => false,
+        };
+        self.rank().is_some() && (self.stay.leavers >= Some(members) || (0..members).all(is_going))
+    }
+
+    /// Keeps an attempt of the last leavers from committing, and returns whether it did. Those that
+    /// they stay for would have to replay it, as a step with no member.
+    pub(super) fn withhold_for_heirs(&mut self, vote: Vote, roll: &Roll) -> bool {
+        if !roll.has_stayer {
+            self.stay.leavers = Some(self.view.members.len());
+        }
+        self.stay.withheld = (!roll.has_stayer && self.awaits_heirs())
+            .then(|| Box::new((self.current_attempt(), vote, roll.clone())));
+        self.stay.withheld.is_some()
+    }
+
+    /// Once nobody has come in time.
+    pub(super) fn cast_withheld_vote(&mut self, now: Duration) {
+        if !self.awaits_heirs()
+            && let Some((attempt, vote, roll)) = self.stay.withheld.take().as_deref()
+            && self.attempt() == Some(*attempt)
+        {
+            self.ready(*vote, roll, now);
+        }
     }
 
     /// Whether we have left behind members that want to go on, and cannot.
     pub fn has_left_too_few(&self) -> bool {
         let others = self.stay.left_behind;
-        self.are_too_few(others) || (others > 0 && self.view.is_short()) || self.is_the_last()
+        // Nobody stays for a stray, since the steps that it lacks are not kept.
+        let strands =
+            self.is_the_last() || (!self.view.strays.is_empty() && self.are_all_leaving());
+        self.are_too_few(others) || (others > 0 && self.view.is_short()) || strands
     }
 
     /// The members that go on once the leavers have gone. A ring that cannot step has none.

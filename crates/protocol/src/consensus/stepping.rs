@@ -22,6 +22,12 @@ const TRY_STORE_EVERY: Duration = Duration::from_millis(100);
 impl Consensus {
     /// Our caller has handed in its whole gradient, and waits.
     pub fn hand_in(&mut self, now: Duration) {
+        self.skipping.participation.note_gradient(self.position.round);
+        self.hand_in_nothing(now);
+    }
+
+    /// Our caller has no gradient for this round, and waits.
+    pub fn hand_in_nothing(&mut self, now: Duration) {
         self.handed_in.get_or_insert(now);
         self.kept_waiting = Duration::ZERO;
         self.skipping.participation.hand_in(now);
@@ -81,6 +87,7 @@ impl Consensus {
             abstained: us_if(is_late || !has_gradient),
             asks_flush: self.needs_flush_to_leave()
                 || due.any(|&step| Some(step) > self.position.flush),
+            has_stayer: !self.is_leaving(),
             ..Roll::default()
         }
     }
@@ -88,6 +95,9 @@ impl Consensus {
     /// We hold all the result's bytes, and `roll` is among them. The summary is of this member alone.
     pub fn ready(&mut self, vote: Vote, roll: &Roll, now: Duration) {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
+        if self.withhold_for_heirs(vote, roll) {
+            return;
+        }
         self.skipping.attendance.close(roll.late.clone());
         let gradients = self.view.members.len().saturating_sub(roll.abstained.len());
         self.skipping.voted = (vote.summary.shortest_wait_s, gradients);

@@ -64,8 +64,11 @@ pub struct Count {
     /// Some member forbids skipping in this round.
     pub needs_all: bool,
     /// A caller that was given the last step has begun this one. No round is cut off before that,
-    /// since only such a caller can say that the last step was thrown away.
+    /// since only such a caller can say that the last step was thrown away. One that keeps abstaining
+    /// does not count.
     pub is_judged: bool,
+    /// Some member has begun with a gradient.
+    pub has_gradient: bool,
 }
 
 impl Count {
@@ -82,6 +85,7 @@ impl Count {
         self.abstained.merge(&later.abstained);
         self.needs_all |= later.needs_all;
         self.is_judged |= later.is_judged;
+        self.has_gradient |= later.has_gradient;
     }
 
     fn add(&mut self, other: &Self) {
@@ -91,6 +95,7 @@ impl Count {
         self.abstained.merge(&other.abstained);
         self.needs_all |= other.needs_all;
         self.is_judged |= other.is_judged;
+        self.has_gradient |= other.has_gradient;
     }
 
     /// For each stage, the members that the round would still wait for, and then `awaited`.
@@ -108,6 +113,8 @@ pub struct Cutoff {
     pub wait: Duration,
     /// Those that abstained, once all the others have begun.
     pub skipped: Option<MemberSet>,
+    /// The round has been cut off, and the late keep some member's gradient waiting.
+    pub has_gradient: bool,
 }
 
 impl Cutoff {
@@ -116,6 +123,7 @@ impl Cutoff {
             (self.stages, self.wait) = (other.stages, other.wait);
         }
         self.skipped = self.skipped.take().or(other.skipped);
+        self.has_gradient |= other.has_gradient;
     }
 
     pub fn fits(&self, members: usize) -> bool {
@@ -234,7 +242,8 @@ impl Attendance {
                 true => waiting.duration(late, self.total.abstained.len()),
                 false => self.cutoff.wait,
             };
-            self.cutoff.merge(Cutoff { stages, wait, skipped });
+            let has_gradient = self.total.has_gradient && stages.max(self.cutoff.stages) > 0;
+            self.cutoff.merge(Cutoff { stages, wait, skipped, has_gradient });
         }
         let is_news = self.cutoff != self.announced;
         if is_news {
@@ -245,7 +254,7 @@ impl Attendance {
 
     /// When to stop waiting for those that have yet to reach `stage`, unless more of them do.
     fn cutoff_at(&self, stage: usize, waiting: Waiting) -> Option<Duration> {
-        let Count { pending, awaited, least_delay_ms, abstained, needs_all, is_judged } =
+        let Count { pending, awaited, least_delay_ms, abstained, needs_all, is_judged, .. } =
             &self.total;
         let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
         let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;

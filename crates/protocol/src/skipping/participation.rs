@@ -9,6 +9,9 @@
 //! One whose `slowness` has been weighed does so only at its turns.
 //! That lasts while its caller is about as slow as it has been, so that a hang still costs little.
 //! A ring's first round does not wait for a caller that is rounds behind, which would slow recovery.
+//!
+//! Callers with no gradient hand in at once, and could make step after step while the only gradient
+//! is computed. So nobody rests after an empty round, and one that keeps abstaining has nobody skipped.
 
 use std::time::Duration;
 
@@ -22,6 +25,9 @@ const INSIST_SLACK: Duration = Duration::from_secs(1);
 /// A caller that has begun to take its skipped rounds gets twice their number of rounds to catch
 /// up in, and this many more.
 const SPARE_ROUNDS: u64 = 4;
+
+/// For so many rounds after its last gradient, a caller that has none can have the late skipped.
+const EMPTY_ROUNDS: u64 = 3;
 
 /// What a member does in one attempt. Only a restart can change it, once it is decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +49,10 @@ pub struct Participation {
     pub is_weighed: bool,
     /// Our caller is given no more steps.
     pub is_leaving: bool,
+    /// Our caller's rounds have work besides their sums, and are no steps if they have no gradient.
+    pub needs_empty_rounds: bool,
+    /// The round of our caller's latest gradient.
+    last_gradient: Option<u64>,
     round: ThisRound,
     /// We may abstain from this attempt without a cutoff.
     rests: bool,
@@ -131,6 +141,7 @@ impl Participation {
     /// The caller has handed in `done` of its `total` tensors for `round`, while we are at `current`.
     pub fn supply(&mut self, round: u64, current: u64, done: usize, total: usize, now: Duration) {
         self.note_activity(now);
+        self.note_gradient(round);
         // It computed a gradient for a round that it could have known we would sit out. A slow
         // one is known to catch up, and does that only if a view change has ended its wait.
         let is_slow = self.is_weighed && self.slowness.delay().is_some();
@@ -139,6 +150,10 @@ impl Participation {
             let stages = (1 + (STAGES - 1) * done / total.max(1)).min(STAGES - 1);
             (self.round.stages, self.round.is_stalled) = (self.round.stages.max(stages), false);
         }
+    }
+
+    pub fn note_gradient(&mut self, round: u64) {
+        self.last_gradient = Some(round);
     }
 
     pub fn hand_in(&mut self, now: Duration) {
@@ -182,7 +197,7 @@ impl Participation {
         self.note_activity(now);
     }
 
-    pub fn commit(&mut self, round: u64, now: Duration) {
+    pub fn commit(&mut self, round: u64, gradients: usize, now: Duration) {
         if self.role == Role::Abstains {
             self.skipped_in_a_row += u32::from(self.rest.is_none());
             self.backlog += 1;
@@ -202,7 +217,8 @@ impl Participation {
         if self.round.caller_waits {
             self.active_at = now;
         }
-        (self.role, self.rests, self.cut_off_at) = (Role::Undecided, self.rest.is_some(), None);
+        let rests = self.rest.is_some() && (gradients > 0 || self.needs_empty_rounds);
+        (self.role, self.rests, self.cut_off_at) = (Role::Undecided, rests, None);
         self.round = ThisRound { began_at: now, ..ThisRound::default() };
         self.next_round = round + 1;
     }
@@ -280,7 +296,7 @@ impl Participation {
     }
 
     /// Our own part of the attendance. `is_cheap`: one gradient is worth no noticeable wait.
-    pub fn count(&self, rank: usize, is_cheap: impl FnOnce() -> bool) -> Count {
+    pub fn count(&self, rank: usize, round: u64, is_cheap: impl FnOnce() -> bool) -> Count {
         let reached = match self.role {
             Role::Undecided => 0,
             Role::Contributes => self.round.stages.max(1),
@@ -289,13 +305,17 @@ impl Participation {
         let is_away =
             self.rest.is_some() || self.round.is_stalled || (self.round.is_first && is_cheap());
         let delay = self.slowness.delay().filter(|_| self.is_weighed && reached == 0 && !is_away);
+        let has_begun = self.role == Role::Contributes && !self.is_leaving;
+        let has_work = self.needs_empty_rounds
+            || self.last_gradient.is_some_and(|last| round <= last + EMPTY_ROUNDS);
         Count {
             pending: std::array::from_fn(|stage| u32::from(stage >= reached)),
             awaited: u32::from(reached == 0 && !is_away && delay.is_none()),
             least_delay_ms: delay.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX)),
             abstained: (self.role == Role::Abstains).then_some(rank).into_iter().collect(),
             needs_all: self.round.needs_all,
-            is_judged: self.role == Role::Contributes && !self.is_leaving && !self.round.is_first,
+            is_judged: has_begun && has_work && !self.round.is_first,
+            has_gradient: has_begun && self.last_gradient == Some(round),
         }
     }
 }
@@ -315,7 +335,7 @@ mod tests {
             ours.slowness.note_gradient(round, stakes, 7 * second);
         }
         (ours.is_weighed, ours.role) = (true, Role::Abstains);
-        ours.commit(2, 8 * second);
+        ours.commit(2, 47, 8 * second);
         ours.take_skipped(3, 8 * second);
         ours.enter_view(false, 9 * second);
         ours.supply(3, 3, 1, 1, 16 * second);

@@ -159,6 +159,16 @@ mod tests {
         assert!(uneven.delay().is_none() && slow.delay().is_some());
     }
 
+    /// Expected to fail: journal/bugs/some-slow-workers-still-stall-the-ring.md.
+    #[test]
+    #[should_panic(expected = "it is waited for")]
+    fn one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow() {
+        let (mut slowness, stakes) = (Slowness::default(), Stakes { members: 2, period: PERIOD });
+        let summary = Summary { total_wait_s: 1.8, longest_wait_s: 1.8, ..Summary::default() };
+        (0..100).for_each(|round| slowness.note_counted(round, &summary, (0.0, 2), stakes));
+        assert!(slowness.delay().is_some(), "it is waited for");
+    }
+
     #[test]
     fn trainers_that_are_about_as_slow_take_their_turns_together() {
         let turns = [(3, 1_000), (9, 1_300)].map(|(round, delay_ms)| {

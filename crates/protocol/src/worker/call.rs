@@ -377,6 +377,9 @@ impl Call {
                 if worker.consensus.is_needed() && !std::mem::replace(&mut self.has_stayed, true) {
                     worker.outbox.say(Level::Warning, STAYS);
                 }
+                if worker.consensus.awaits_heirs() {
+                    limit.began = now;
+                }
                 worker.catch_up.caller_is_here(now);
                 let abort = |why: &str| Some(Err(Error::StepAborted(why.to_owned())));
                 if worker.consensus.has_left() {

@@ -74,12 +74,20 @@ impl<B: Backend> Worker<B> {
         self.consensus.note_catching_up(self.settings.shares_model, self.advanced);
     }
 
+    /// See [`Consensus::set_needs_empty_rounds`].
+    pub fn set_needs_empty_rounds(&mut self) {
+        self.consensus.set_needs_empty_rounds();
+    }
+
     /// See [`Consensus::hold_the_lease`].
     pub fn hold_the_lease(&mut self) {
         self.consensus.hold_the_lease();
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        if result.is_err() {
+            self.watch.list_unannounced_damage(&self.consensus, &mut self.outbox);
+        }
         self.consensus.store_read(result, now);
     }
 
@@ -260,7 +268,10 @@ impl<B: Backend> Worker<B> {
         }
         self.exchange.run().into_iter().for_each(|run| run.release(now));
         if submission.round == self.consensus.position().round && !self.catch_up.needs_snapshot() {
-            self.consensus.hand_in(now);
+            match submission.has_gradient() {
+                true => self.consensus.hand_in(now),
+                false => self.consensus.hand_in_nothing(now),
+            }
         }
     }
 
@@ -335,15 +346,7 @@ impl<B: Backend> Worker<B> {
     pub fn close(&mut self, now: Duration) {
         // We shall see no view that announces these.
         if self.failure.is_none() {
-            for worker in self.consensus.unannounced_damage() {
-                let step = self.consensus.position().step;
-                self.write_off_at(
-                    step,
-                    worker,
-                    f64::NAN,
-                    "a damaged or unwanted part of it was dropped",
-                );
-            }
+            self.watch.list_unannounced_damage(&self.consensus, &mut self.outbox);
         }
         self.consensus.close(self.gatherer.answered(), now);
     }

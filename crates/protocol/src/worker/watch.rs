@@ -1,6 +1,6 @@
 //! Tells the log what goes on, and lists the residuals that are written off.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::output::{Level, Outbox, Output};
@@ -23,6 +23,8 @@ pub(super) struct Watch {
     pub write_offs: VecDeque<WriteOff>,
     pub numbering: Numbering,
     last_ring: Option<u32>,
+    /// The workers whose damage we have listed in this ring, ahead of a view.
+    damaged: BTreeSet<String>,
     absent_since: BTreeMap<Incarnation, Duration>,
     /// The first member, which alone hears who is returning, and since when it has been.
     first: Option<(Incarnation, Duration)>,
@@ -147,6 +149,17 @@ impl Watch {
         self.write_offs.push_back(lost);
     }
 
+    /// For when no view can be expected to announce it.
+    pub fn list_unannounced_damage(&mut self, consensus: &Consensus, outbox: &mut Outbox) {
+        let (step, ring) = (consensus.position().step, consensus.view().ring.number);
+        for worker in consensus.unannounced_damage() {
+            if self.damaged.insert(worker.clone()) {
+                let lost = WriteOff { worker, norm: f64::NAN, step, ring };
+                self.write_off(lost, "a damaged or unwanted part of it was dropped", outbox);
+            }
+        }
+    }
+
     /// Notes a new view, and logs what is new in it.
     /// `warning` is about its schedule.
     pub fn enter_ring(
@@ -157,6 +170,7 @@ impl Watch {
         now: Duration,
     ) {
         let last = self.last_ring.replace(view.ring.number);
+        self.damaged.clear();
         let first = view.members[0].worker.incarnation;
         self.first = self.first.filter(|&(known, _)| known == first).or(Some((first, now)));
         let mut since = std::mem::take(&mut self.absent_since);

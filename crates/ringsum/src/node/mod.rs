@@ -139,6 +139,9 @@ pub fn new_worker(
     if config.repeats_work {
         worker.set_repeats_work();
     }
+    if config.desk.is_some() {
+        worker.set_needs_empty_rounds();
+    }
     worker.set_replace_after(crate::orders::from_env().unwrap_or_default().replace_after);
     config.lockstep.inspect(|lockstep| worker.set_lockstep_patience(lockstep.patience));
     worker

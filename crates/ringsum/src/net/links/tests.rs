@@ -110,3 +110,17 @@ async fn a_lane_that_cannot_be_opened_is_no_fault_and_loses_nothing() {
     until(|| !near.ended.lock().is_empty() && far.chunks.lock().len() == 100).await;
     assert!(!ours.remove(&near.ended.lock()[0]));
 }
+
+/// Expected to fail: journal/machines-and-scale.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "both are kept")]
+async fn two_workers_that_dial_each_other_at_once_keep_one_connection() {
+    let ((near, mut ours, mut our_door), (far, mut theirs, mut their_door)) =
+        (worker("a"), worker("b"));
+    let (view, to) = (ring_of([&ours, &theirs]), theirs.identity.me.incarnation);
+    ours.send_chunk(to, chunk(&near.pool, 1), &view);
+    theirs.send_chunk(ours.identity.me.incarnation, chunk(&far.pool, 1), &view);
+    tokio::join!(accept(&mut our_door, &mut ours), accept(&mut their_door, &mut theirs));
+    until(|| near.chunks.lock().len() + far.chunks.lock().len() == 2).await;
+    assert_eq!(ours.peers[&to].len(), 1, "both are kept");
+}

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import ringsum
 from copied_models import Model, Training
+from open_bugs import is_open
 from support import until
 
 
@@ -79,6 +80,35 @@ def test_a_joiner_takes_nothing_from_two_members_that_differ(job, values):
     with pytest.raises(ringsum.JoinError, match="no majority says which is right"):
         result_of(job, job.start(job.join, "x0", state=joiner, **settings), rings)
     assert joiner.bytes_written == 0
+
+
+def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy(job):
+    rings, models, settings = found(job, 3, 100)
+    job.each(rings, step)
+    job.each(rings, lambda ring: (ring is rings[1] and ring.take_copy()) or step(ring))
+    rings.pop().close()  # A joiner takes no snapshot from before its first view.
+    job.each(rings, step)
+    flip_a_bit(models[1])
+    with pytest.raises(ringsum.JoinError, match="no majority says which is right"):
+        result_of(job, job.start(job.join, "x0", state=resized(Model(1), 100), **settings), rings)
+
+
+@is_open("a-copy-spoils-the-majoritys-check")
+def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard(job):
+    models = [resized(Model(0), 100) for _ in range(3)]
+
+    def join(rank):
+        return job.join(f"w{rank}", {"g": (4096,)}, state=models[rank], workers=1)
+
+    rings = [first := join(0)]
+    first.allreduce({"g": np.ones(4096, "f4")})
+    rings.append(result_of(job, job.start(join, 1), rings, poll))
+    until(lambda: job.each(rings, poll) and len(first.members) == 2)
+    first.discard(0)
+    flip_a_bit(models[0])
+    joining = job.start(join, 2)
+    until(lambda: job.each(rings, poll) and joining.done())
+    assert isinstance(joining.exception(), ringsum.JoinError)
 
 
 @pytest.mark.parametrize(("workers", "flawed"), [(2, 0), (3, 0), (4, 2)])

@@ -35,6 +35,13 @@ impl Discard {
         was_empty && !self.tensors.is_empty()
     }
 
+    /// All that a copy from before `step` must hold. Members' copies are compared, so it has no
+    /// trace of earlier steps, which each has come through in its own way.
+    pub fn pending_at(&self, step: u64) -> Self {
+        let is_pending = self.step + 1 == step && !self.tensors.is_empty();
+        if is_pending { self.clone() } else { Self::default() }
+    }
+
     /// Takes up the discards that our caller could not know of, from the decoded result of `step`.
     /// Returns whether there were any.
     pub fn learn(&mut self, codec: &Codec, step: u64) -> bool {
@@ -44,7 +51,9 @@ impl Discard {
         let has_counted = |it: usize| matches!(codec.fates()[it], Fate::Counts | Fate::Unjudged);
         let is_news = |&it: &usize| codec.is_discarded(it) && has_counted(it);
         let news = Vec::from_iter((0..codec.fates().len()).filter(is_news));
-        self.add(step - 1, news.iter().copied());
+        if !news.is_empty() {
+            self.add(step - 1, news.iter().copied());
+        }
         !news.is_empty()
     }
 

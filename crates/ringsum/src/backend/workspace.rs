@@ -550,7 +550,8 @@ impl Backend for Workspace {
 
     /// A worker that takes a copy just after a discard was never given the step to throw away.
     fn save_state(&self, step: u64) -> Vec<u8> {
-        [encode(&(self.epoch(), &*self.discard.lock())), self.save_codec(step)].concat()
+        [encode(&(self.epoch(), self.discard.lock().pending_at(step))), self.save_codec(step)]
+            .concat()
     }
 
     fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {

@@ -13,10 +13,15 @@ def bytes_of_a_step(job, rings, factor=1.0):
     return rings[0].bytes_sent - before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its error would spoil a later step")
-def test_a_spike_of_six_steps_loses_no_residual_with_the_wrappers_tuning(job):
+SPOILS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its error would spoil a later step"
+)
+
+
+@pytest.mark.parametrize("steps", [6, 16, pytest.param(17, marks=SPOILS)])
+def test_a_large_spike_loses_no_residual_with_the_wrappers_tuning(job, steps):
     rings = job.found(2, SHAPES, tuning={"stale_above": 16})
-    for size in [1] * 10 + [1e6] * 6 + [1] * 40:
+    for size in [1] * 10 + [1e6] * steps + [1] * 40:
         bytes_of_a_step(job, rings, size)
     assert not rings[0].write_offs
 

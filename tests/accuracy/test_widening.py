@@ -19,6 +19,8 @@ def gradients(step, kind):
         odd *= [16, 1][step // 50 % 2]
     elif kind == "huge bursts":
         odd *= [1e4, 1][step // 4 % 2]
+    elif kind == "two tiny steps":
+        odd *= 1e-4 if step in (20, 21) else 1
     elif kind == "early spike":
         odd *= 1 if step else 1e3
     elif kind == "opposed":
@@ -118,7 +120,12 @@ def test_under_join_a_spike_in_the_first_step_spoils_no_later_step(job):
     assert max(error_of(step, sums, "steady", ["odd"]) for step, sums, _ in steps) < 1e4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they would need more than 8 bits")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flush follows every deep fall")
+def test_under_join_the_second_of_two_tiny_steps_takes_no_old_error(job):
+    step, sums, _ = train(job, job.found(WORKERS, SHAPES), 22, "two tiny steps")[-1]
+    assert error_of(step, sums, "two tiny steps", ["odd"]) < 10
+
+
 def test_under_join_huge_bursts_spoil_no_step_between_them(job):
     steps = train(job, job.found(WORKERS, SHAPES), 160, "huge bursts")[120:]
     assert max(error_of(step, sums, "huge bursts", ["odd"]) for step, sums, _ in steps) < 10
@@ -132,7 +139,12 @@ def test_an_early_spike_leaves_nothing_for_a_checkpoints_flush(job):
     assert error_of(step, sums, "steady", ["odd"]) < 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early swings widen nothing")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing foretells a first fall")
+def test_the_first_of_long_turns_leaves_the_second_no_error(job):
+    steps = train(job, job.found(WORKERS, SHAPES), 55, "long turns")[50:]
+    assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10
+
+
 def test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps(job):
     steps = train(job, job.found(WORKERS, SHAPES), 200, "long turns")[100:]
     assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10

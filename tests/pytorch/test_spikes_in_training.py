@@ -8,7 +8,7 @@ WORKERS, WIDTH = 3, 128
 
 
 @pytest.mark.parametrize(("zeros", "is_flushed"), [(0, False), (0.5, False), (0, True)])
-@pytest.mark.parametrize("spike", [range(1), range(10, 15), range(10, 20)], ids=str)
+@pytest.mark.parametrize("spike", [range(1), range(10, 15), range(10, 20), range(10, 27)], ids=str)
 def test_a_spike_that_comes_first_or_lasts_spoils_no_later_step(
     job, wrap, spike, zeros, is_flushed
 ):
@@ -27,6 +27,7 @@ def test_a_spike_that_comes_first_or_lasts_spoils_no_later_step(
             optimizer.zero_grad()
         return sizes[spike.stop :], model.ring.write_offs
 
+    is_quantized = spike.start == 0 or len(spike) > 16
     for sizes, write_offs in job.each(range(WORKERS), train):
         assert max(sizes) < 2 * ((1 - zeros) / WORKERS) ** 0.5
-        assert [each.worker for each in write_offs] == ["*"]
+        assert [each.worker for each in write_offs] == ["*"] * is_quantized

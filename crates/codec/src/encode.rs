@@ -125,7 +125,7 @@ pub(crate) fn encode(
     let (mut measured, mut read_checksum) = (Children::new(), 0_u64);
 
     for (index, run) in layout.runs(job.blocks.clone()).enumerate() {
-        let peak = context.state.recent(run.tensor).peak * f64::from(context.weight).powi(2);
+        let peak = context.state.recent(run.tensor).peak.energy * f64::from(context.weight).powi(2);
         let mut resident = residents.get(run.tensor - first_tensor).copied().flatten();
         // A sieve that has no peak samples the whole tensor.
         let fetched = resident.take_if(|_| peak == 0.0 && run.form != Form::Plain);

@@ -58,6 +58,7 @@ mod measure;
 mod message;
 pub mod offload;
 mod outliers;
+mod peak;
 mod plain;
 mod random;
 mod recent;

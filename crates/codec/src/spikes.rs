@@ -43,6 +43,8 @@ const WIDENED_FLUSH_ABOVE: f64 = 100.0;
 const MOST_STALE_STEPS: u8 = 32;
 /// The least fraction of a residual with this many times its input's energy has 8 times its norm.
 const MOST_BACKLOG: f64 = 1e4;
+/// Of one with this many times, it has about the input's norm.
+const MOST_WIDENED_BACKLOG: f64 = 256.0;
 /// Marks the saved byte as a count of stale steps, where it is otherwise the width of a flush.
 const SAVED_AS_STALE: u8 = 128;
 
@@ -151,9 +153,14 @@ pub struct Seen {
 }
 
 impl Seen {
+    /// The same `energy` once the sum has been divided by its weight.
+    pub fn of_average(&self, energy: f64) -> f64 {
+        energy / square(self.load.weight.into())
+    }
+
     /// Of the average, unless it has none or is a flush, whose old error may hide its size.
     pub fn ordinary_energy(&self) -> Option<f64> {
-        let energy = self.energies.of_gradients() / square(self.load.weight.into());
+        let energy = self.of_average(self.energies.of_gradients());
         (self.flush_bits.is_none() && energy.is_normal()).then_some(energy)
     }
 }
@@ -181,7 +188,9 @@ impl SpikeWatch {
     /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
     pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
         let energy = energies.of_gradients();
-        let fall = self.latest * square(load.weight.min(load.residual_weight).into()) / energy;
+        // Residuals have no weight once all tensors have been flushed at 32 bits, as after a rise.
+        let weight = least_known(load.residual_weight.into(), load.weight.into());
+        let fall = self.latest * square(weight) / energy;
         match flush_bits {
             _ if energy == 0.0 => 1.0,
             None => fall,
@@ -206,9 +215,9 @@ impl SpikeWatch {
             // Enough for what gradients of the input's own size have left.
             _ if self.stale_steps > 0 => 4.0,
             true => 4.0 * flushed_energy(settings, recent.is_sparse()),
-            // They will prove stale, and a gradient of their size is likely to come.
-            false if recent.is_widened() && settings.writes_off() => {
-                square(settings.stale_above.into()).min(MOST_BACKLOG)
+            // A gradient of their size is likely to come.
+            false if recent.is_widened() && is_cleared_later => {
+                square(settings.stale_above.into()).min(MOST_WIDENED_BACKLOG)
             }
             false if is_cleared_later => MOST_BACKLOG,
             false => f64::INFINITY,
@@ -284,13 +293,11 @@ impl SpikeWatch {
         let limit = square(f64::from(settings.flush_above) * weight) * (1.0 - grid::noise(bits));
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
-        let is_due = match seen.is_widened {
-            true => self.residual > WIDENED_FLUSH_ABOVE * limit * gradient,
-            false => is_drowned || self.residual > limit * gradient,
-        };
+        let patience = if seen.is_widened { WIDENED_FLUSH_ABOVE } else { 1.0 };
+        let is_due = is_drowned && !seen.is_widened || self.residual > patience * limit * gradient;
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
         if !settings.writes_off()
-            && square(Feedback::least_fraction(settings)) * backlog > energies.peak
+            && square(Feedback::least_fraction(settings)) * backlog > patience * energies.peak
         {
             self.flush_bits = Some(PLAIN_BITS);
         } else if is_due {

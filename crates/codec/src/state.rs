@@ -144,7 +144,7 @@ impl SharedState {
                 settings,
             );
             if self.steps < settings.early_steps {
-                recent.swings.forget_fall();
+                recent.swings.narrow();
             }
 
             is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;

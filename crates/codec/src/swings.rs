@@ -71,8 +71,8 @@ impl Swings {
     }
 
     /// For a job's early steps, in which many tensors' gradients fall and come back, but only once.
-    pub fn forget_fall(&mut self) {
-        (self.has_fallen, self.steps_left, self.extra_bits) = (false, 0, 0);
+    pub fn narrow(&mut self) {
+        self.extra_bits = 0;
     }
 
     fn turn(&mut self, swing: Level) {

@@ -68,14 +68,19 @@ fn assert_errors_after(sizes: &[f32], spikes: &[(usize, usize)], decays: bool, m
 
 #[test]
 fn a_large_spike_that_comes_first_or_lasts_spoils_no_later_step() {
-    assert_errors_after(&[1e8, 1e19], &[(0, 1), (0, 3), (9, 5), (9, 6), (101, 9)], false, 2.0);
+    assert_errors_after(
+        &[1e8, 1e19],
+        &[(0, 1), (0, 3), (9, 5), (9, 6), (101, 9), (9, 17), (101, 21)],
+        false,
+        2.0,
+    );
 }
 
 /// A flush feeds back residuals of up to 32 times a hop's input, which has its children's too.
 #[test]
 fn the_error_after_a_spike_of_any_size_or_shape_is_bounded() {
     for decays in [false, true] {
-        assert_errors_after(&[30.0, 150.0, 1e3, 1e6], &[(0, 3), (9, 6)], decays, 100.0);
+        assert_errors_after(&[30.0, 150.0, 1e3, 1e6], &[(0, 3), (9, 6), (9, 18)], decays, 100.0);
     }
 }
 

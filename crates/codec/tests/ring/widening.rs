@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::simulation::{Ring, Tree, tensor, tuned};
+use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
 fn ring(tuning: &[(&str, &str)]) -> Ring {
     Ring::new(Tree::both_ways(&[2, 3]), vec![tensor(&[16, 128])], tuned(2, tuning))
@@ -137,4 +137,77 @@ fn a_joiner_that_loads_the_state_at_any_step_widens_and_narrows_in_the_same_step
         widths.push(bits(&member));
     }
     assert!(widths[0] == 2 && widths[40] > 2 && widths[399] == 2, "{widths:?}");
+}
+
+/// The worst squared error of a step, relative to its own energy, and a result's mean bits a value.
+fn worst_error_and_bits(ring: &mut Ring, sizes: &[f32]) -> (f64, f64) {
+    let (mut worst, mut bytes) = (0.0, 0);
+    for &size in sizes {
+        worst = mean_error(ring, [size].into_iter()).max(worst);
+        bytes += ring.result_len;
+    }
+    (worst, (8 * bytes) as f64 / (sizes.len() * ring.codec.layout().buffer_len()) as f64)
+}
+
+fn ring_of_4(shape: &[usize], stale_above: &str) -> Ring {
+    Ring::new(Tree::both_ways(&[2]), vec![tensor(shape)], tuned(2, &[("stale_above", stale_above)]))
+}
+
+#[test]
+fn a_middling_rise_among_uneven_steps_spoils_no_later_step() {
+    for first in [200, 201] {
+        let mut sizes = [1.0, 5.0].repeat(130);
+        sizes[first..first + 3].iter_mut().for_each(|size| *size *= 50.0);
+        let mut ring = ring_of_4(&[16, 128], "inf");
+        worst_error_and_bits(&mut ring, &sizes[..first]);
+        let (worst, _) = worst_error_and_bits(&mut ring, &sizes[first..]);
+        assert!(worst < 10.0, "{worst} from step {first}");
+        assert!(ring.residual_energy() < 10.0, "from step {first}");
+    }
+}
+
+#[test]
+fn bursts_too_large_for_8_bits_spoil_no_step_between_them() {
+    for size in [1e3, 3e3, 1e4, 1e8] {
+        for (high, period) in [(1, 4), (4, 7), (4, 8), (6, 12), (6, 16), (10, 32)] {
+            let sizes = [vec![size; high], vec![1.0; period - high]].concat().repeat(150 / period);
+            for first in [0, high] {
+                let mut ring = ring_of_4(&[8, 128], "inf");
+                worst_error_and_bits(&mut ring, &sizes[first..]);
+                let (worst, _) = worst_error_and_bits(&mut ring, &sizes);
+                assert!(worst < 10.0, "{worst} with {high} of {period} at {size}, from {first}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_return_from_one_tiny_step_is_no_rise() {
+    for (stale_above, most_bits) in [("inf", 3.4), ("16", 2.2)] {
+        for tiny in [1e-4, 1e-6, 1e-12] {
+            let sizes = [vec![1.0; 49], vec![tiny]].concat().repeat(10);
+            let (worst, bits) =
+                worst_error_and_bits(&mut ring_of_4(&[8, 128], stale_above), &sizes);
+            assert!(worst < 3.0 && bits < most_bits, "{worst}, {bits} bits: {tiny}, {stale_above}");
+        }
+    }
+}
+
+#[test]
+fn a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty() {
+    for (stale_above, size) in [("inf", 300.0), ("inf", 1e5), ("16", 300.0), ("16", 1e5)] {
+        let (mut ring, mut random) =
+            (ring_of_4(&[64, 256], stale_above), SmallRng::seed_from_u64(4));
+        for step in 0..120 {
+            let size = if step == 0 { size } else { *[1.0, size].choose(&mut random).unwrap() };
+            let is_used = |worker, at| at / 64 == (7 * step + 50 * worker) % 256;
+            let gradients =
+                ring.gradients(|worker, at| if is_used(worker, at) { size } else { 1.0 });
+            let own: f64 = gradients.iter().map(|gradient| energy(gradient)).sum();
+            let error = energy(&ring.errors(&gradients)) / own;
+            let bits = ring.result_len as f64 / (8.0 * 256.0);
+            let what = format!("{error} at {bits} bits in step {step}: {size}, {stale_above}");
+            assert!(step < 60 || error < 2.0 && bits < 3.0, "{what}");
+        }
+    }
 }

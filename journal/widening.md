@@ -69,4 +69,4 @@ With this rule too, the steady AdamW models above get 17.06x on speech and 21.05
 | One bit fewer for a widened tensor | 7.6x. On seeds 11 to 15 the buckets had 0.07%, but the two tasks 0.45%, too near the target of 0.5%. |
 | No fixed 8 bits for shared parameters | 1.1% on one seed, though widening began in step 4. |
 | Counting falls only in ordinary steps | Steps that alternate 8-fold were not widened in 40 steps, since flushes hid most falls. A flush that follows a rise now counts too. |
-| Counting swings from a job's first step | One of the gate's steady models had 34% of its values widened from step 39. So falls in the first 100 steps do not count. |
+| Counting swings from a job's first step | One of the gate's steady models had 34% of its values widened from step 39. So a swing that ends in the first 100 steps does not count. |

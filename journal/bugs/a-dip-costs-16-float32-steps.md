@@ -1,13 +1,15 @@
 # Under `join`, the return from one tiny step travels as float32 for 16
 
-**Open.** A fix caused it.
+**Fixed for dips that are over 16 steps apart.** A fix caused it.
 
 **Found by.** An independent attempt to break the codec's fixes.
 
 **How it showed.** With one such step in 50, compression was 2.5x, where 0.2.0 had 5.9x.
 
-**Cause.** By reading, the return to the usual size is taken for a rise.
+**Cause.** One tiny step lowered the tensor's usual size, so the return was a rise. The falls also widened the tensor.
 
-**Fix.** None has been tried. The fix that caused it stays, since the bug that it mends was worse.
+**Fix.** A lone dip of about 2,000-fold or more [does neither](../steps-of-unequal-size.md). It costs two flushes under `join`, so 3.2 bits a value with one dip in 50 steps, and nothing under PyTorch.
 
-**Test.** None yet.
+**Still open, under `join`.** A deep dip within 16 steps of another is followed by up to 16 float32 steps. And as in 0.2.0, a dip's second step is a flush, and takes an ordinary step's error.
+
+**Tests.** `widening::the_return_from_one_tiny_step_is_no_rise`. `test_under_join_the_second_of_two_tiny_steps_takes_no_old_error` and `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` are expected to fail.

@@ -6,9 +6,9 @@
 
 **Cause.** From its fifth step a rise counted as usual, and was quantized. A flush then took its error back at once, in silence.
 
-**Fix.** Where nothing is written off, a rise that follows calm steps stays outliers, and so float32, for up to 16 steps.
+**Fix.** A rise that follows calm steps stays outliers, and so float32, for up to 16 steps.
 
-**Cost.** Each such step sends 18 times its usual bytes, and none does once the rise has ended. A rise that lasts has 12 more of them than at a7a2fd91. `Job` and the wrappers write residuals off, and still have four.
+**Cost.** Each such step sends 18 times its usual bytes, and none does once the rise has ended. A rise that lasts has 12 more of them than at a7a2fd91.
 
 ## Why some length must stay open
 
@@ -26,6 +26,7 @@ By the same bound, no codec can both keep a large spike at 2 bits and keep its e
 | tried | result |
 |---|---|
 | [Letting the residual wait](../after-a-fall.md#letting-it-wait) | The error moved into a checkpoint's flush, and spoilt the saved model. Undone. |
+| [Letting it wait for 32 steps in a widened tensor](../steps-of-unequal-size.md#what-failed) | The same error came later. Not kept. |
 | A job's first step as float32 | After 1e6 in that step, the worst error was 0.66 times a sum. After two such steps it was 5.7e5. Not kept: every job would send 16 times the bytes in its first step, and only this one check was run on it. |
 | Twelve flushes at 32 bits after a rise's fourth step (47f06614) | They could not see the rise end, so they let the next burst be quantized. They also [followed a sparse table's first steps](a-sparse-table-passed-for-a-rise.md). Undone. |
 

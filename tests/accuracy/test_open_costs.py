@@ -31,3 +31,10 @@ def test_random_pruning_costs_little_more_than_the_entropy_of_its_mask(job):
     rings, kept = job.found(2, SHAPES), np.random.default_rng(0).random(SHAPES["weight"]) > 0.3
     dense, pruned = (sum(bytes_of_a_step(job, rings, it) for _ in range(20)) for it in (1, kept))
     assert pruned < 1.3 * dense
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other steps pass for bursts")
+def test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits(job):
+    rings = job.found(2, SHAPES)
+    steady = sum(bytes_of_a_step(job, rings) for _ in range(50))
+    assert sum(bytes_of_a_step(job, rings, it) for it in ([1e-6] + [1] * 9) * 5) < 4 * steady

@@ -11,7 +11,7 @@ A rise becomes usual only to save bytes. [`peak.rs`](../crates/codec/src/peak.rs
 - It has used up its allowance: 16 steps in a row, or 128 if it is in under a sixth of the values. A widened tensor under `stale_above` has 4, since its error can wait for the next large step.
 - Or it keeps coming, and 8 bits for the whole tensor are both cheaper and enough.
 
-A lone dip of up to 6 steps does not move the usual size. No kernel changed, and the saved state keeps its length.
+A lone dip of up to 6 steps does not move the usual size. The GPU's kernels are unchanged, and the saved state keeps its length.
 
 ## How it was judged
 

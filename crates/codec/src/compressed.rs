@@ -159,6 +159,8 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                     if carried > most {
                         // What a flush feeds back would pass for input, and so raise our parent's limit.
                         share *= if run.is_flush { 0.0 } else { (most / carried) as f32 };
+                    }
+                    if carried > most * context.reported_backlog(&run) {
                         extras.marks.backlog = Backlog::of(carried).max(extras.marks.backlog);
                     }
                 }

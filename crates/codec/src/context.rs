@@ -4,6 +4,7 @@ use crate::layout::{Layout, Run};
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::Settings;
+use crate::spikes::reported_backlog;
 use crate::state::SharedState;
 
 /// Of one step.
@@ -28,5 +29,10 @@ impl Context<'_> {
     pub fn backlog_limit(&self, run: &Run) -> f64 {
         let recent = self.state.recent(run.tensor);
         self.state.watch(run.tensor).backlog_limit(run.is_flush, &recent, self.settings)
+    }
+
+    /// See [`reported_backlog`].
+    pub fn reported_backlog(&self, run: &Run) -> f64 {
+        reported_backlog(run.is_flush, &self.state.recent(run.tensor), self.settings)
     }
 }

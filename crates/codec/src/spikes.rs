@@ -293,11 +293,13 @@ impl SpikeWatch {
         let limit = square(f64::from(settings.flush_above) * weight) * (1.0 - grid::noise(bits));
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
-        let patience = if seen.is_widened { WIDENED_FLUSH_ABOVE } else { 1.0 };
-        let is_due = is_drowned && !seen.is_widened || self.residual > patience * limit * gradient;
+        let is_due = match seen.is_widened {
+            true => self.residual > WIDENED_FLUSH_ABOVE * limit * gradient,
+            false => is_drowned || self.residual > limit * gradient,
+        };
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
         if !settings.writes_off()
-            && square(Feedback::least_fraction(settings)) * backlog > patience * energies.peak
+            && square(Feedback::least_fraction(settings)) * backlog > energies.peak
         {
             self.flush_bits = Some(PLAIN_BITS);
         } else if is_due {
@@ -337,6 +339,13 @@ impl SpikeWatch {
         let watch = Self { residual, latest, usual, flush_bits, stale_steps };
         is_possible.then_some(watch).ok_or(StateError::Damaged)
     }
+}
+
+/// How far past its limit a backlog must be for its message to say so. Where that calls for a flush,
+/// a widened tensor's lower limit must not bring the flush sooner.
+pub fn reported_backlog(is_flush: bool, recent: &Recent, settings: &Settings) -> f64 {
+    let is_lowered = recent.is_widened() && !is_flush && !settings.writes_off();
+    if is_lowered { MOST_BACKLOG / MOST_WIDENED_BACKLOG } else { 1.0 }
 }
 
 /// A flush takes residuals of about this many times a sum's energy. A sparse tensor's are far smaller

@@ -16,7 +16,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Keeping such files filled the disk of a script that does resume, and was undone; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
-| [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **open**: Not tried; no test |
 | [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
@@ -61,8 +60,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns, and has no test |
 | [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: a script that moves to a new folder before it imports ringsum; no test |
 | [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **partly**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left`. Left: outside `ringsum run`, a first command that never closes its ring; xfail `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` |
-| [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **open**: The leavers' rule was not extended, since a `Job` skips in such rounds; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
-| [heirs replay a step with no member](bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **open**: Designs were weighed, and none was built; no test |
+| [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **partly**: `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. Left: the three steps after an abstainer's last gradient, in which a hung script is promised to be skipped; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
@@ -72,6 +70,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
 | [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **open**: Not tried; no test |
+| [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -83,9 +82,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
 | [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them`. Left: the program still ignores a SIGTERM that Python does not send; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
 | [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`. Left: `imap` with a `chunksize`; xfail: that test's second case |
-| [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart` |
-| [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: after two such rounds; xfail: that test's case 2 |
-| [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: Designs were weighed, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
+| [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker, which would otherwise never count again; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, `test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind` |
+| [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: a round that has no gradient itself, as in a `Job`'s evaluation; xfail `test_a_small_ring_skips_a_hung_script_in_its_second_empty_step` |
+| [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: By reading, each of three designs breaks a documented script or another promise, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
 | [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **open**: Not tried; no test |
 | [a drain in a resume](bugs/a-drain-in-a-resume.md) | A drain while a job reads its checkpoint can leave the rest without a quorum, and waiting | hang | new | **partly**: `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait` |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
@@ -100,18 +99,17 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
-| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test |
+| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
-| [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: It did not recur in two runs of all labs. No fix was tried; no test |
-| [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. Left: the pair, and the overlapped backward pass. Not tried; no test |
+| [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: It did not recur in two runs of all labs. No fix was tried; xfail `test_no_flush_is_made_for_a_leaver_that_has_been_interrupted`, which shows a part |
+| [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. Left: the pair, and the overlapped backward pass. Not tried; xfail `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` |
 | [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to four steps (16 under `join`), and random pruning 1.6 times | promise | known | **open**: A spike needs many bits. Pruning was not tried; xfail `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
 | [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again, since it takes 45 core-hours; no test |
 | [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
 | [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: No fix was built; xfail `test_an_object_that_all_items_share_is_read_only_a_few_times` |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
-| [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **open**: Traced, and no fix tried; xfail `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down[False]` |
 | [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: Not tried; the checks of promises list it, and `make test` has no test |
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
@@ -134,7 +132,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: It is so. No fix was built; xfail `test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_way` |
 | [K73](what-is-still-inferred.md) | Discarded steps, interrupts, scalers and optimizers' widths are inferred, so an odd script may fool them | lead/test | known | **open**: Only a turn's passes are no longer guessed; no test |
 | [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: The test machine's kernel has no format of quota; no test |
-| [K75](machines-and-scale.md) | Two members that dial each other at once keep both connections | lead/test | known | **open**: Not tried; no test |
+| [K75](machines-and-scale.md) | Two members that dial each other at once keep both connections | lead/test | known | **open**: Not tried; xfail `two_workers_that_dial_each_other_at_once_keep_one_connection` |
 | [K76](attacks-on-lockstep.md) | Ten old reproducers got no verdict after the redesign, and three that failed were not run again | lead/test | known | **partly**: The eleven unported scripts [have tests](restored-fault-tests.md#old-reproducers). Left: the thirteen of that entry, which it does not name, were not run again |
 | [K77](promise-checks.md) | Over 50 promises have no check of their own, and conservation is unchecked across a resume or a write-off | lead/test | known | **open**: Not tried; no test |
 | [K78](a-million-schedules.md) | A tenth of the simulator's schedules pass because the job stops with a permitted refusal | lead/test | known | **open**: Not tried; no test |
@@ -148,10 +146,10 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K91](changed-tests-of-the-speed-work.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): two excuses are gone. Left: the majority that restarts elsewhere, which is K29 |
 | [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): only a load that really was ignored may touch the state. Left: the refusing `join`, where the old rule was wrong |
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
-| [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **open**: Not tried; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns. Left: that rule excuses parted turns even with no fault |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **fixed**: `test_the_last_member_is_told_that_the_job_ends_though_the_other_is_written_off`. They return `False`. That the job ends is K30 |
 | [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **fixed**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`, `test_with_no_restarts_no_host_runs_the_script_again_after_a_drain`, `test_each_run_after_a_jobs_end_counts_as_a_restart` |
 | [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **fixed**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`, and, where nodes share Slurm's submit folder, `test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **fixed**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all` |
@@ -178,6 +176,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts` |
 | [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
+| [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
+| [heirs replay a step with no member](bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **fixed**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back` |
 | [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **fixed**: `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0`, `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **fixed**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none` |
 | [a next stage enters the last](bugs/a-next-stage-enters-the-last.md) | Two stages under one `--launch` mix after a kill, if hosts have arguments of their own | wrong | new | **fixed**: `test_a_hosts_next_stage_takes_no_seat_in_the_one_that_it_was_killed_or_drained_in` |
@@ -416,6 +416,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder` |
+| [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **fixed**: `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` |
 | [K57](bugs/poor-messages.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **fixed**: `test_options_that_make_no_sense_are_refused`. The advice and the MTU needed no change: `test_a_path_that_narrows_after_the_first_step_is_named` |
 | [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_into_a_pipe_while_it_saves`, `test_a_script_can_print_though_a_scheduler_signals_its_tee_before_the_launcher` |
 | [a wrong authority is not named](bugs/a-wrong-authority-is-not-named.md) | With a member of etcd down, a wrong certificate authority is named late or never | promise | caused by a fix | **fixed**: `test_a_bad_certificate_is_named_though_the_other_member_is_down` |
@@ -477,6 +478,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a forked lockstep worker exits 0 after a loss](bugs/a-forked-worker-exited-0-after-a-loss.md) | A forked worker that catches `WorkerLost` exits with 0 | promise | new | **fixed**: `test_a_forked_worker_that_swallows_a_loss_exits_with_75` |
 | [a warning is lost in a start](bugs/a-warning-is-lost-in-a-start.md) | SIGUSR1 or SIGUSR2 is lost if it comes while a stalled launcher starts a worker | promise | new | **fixed**: `test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it` |
 | [the doctor counts one worker a host](bugs/the-doctor-counts-one-worker-a-host.md) | The doctor passes a host that has memory for only one of its workers | promise | new | **fixed**: `test_all_of_a_hosts_workers_share_its_memory_and_its_room` |
+| [a starved listener turns peers away](bugs/a-starved-listener-turns-peers-away.md) | Dials fail if over 512 come at once while either end is short of processor time, which made a test flaky | promise | new | **fixed**: `a_peer_that_is_taken_for_an_idler_again_and_again_gets_in` |
+| [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |
 | [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `make faults` |

@@ -17,13 +17,14 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
 | [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **open**: Not tried; no test |
+| [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **partly**: `test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual`. Left: a drain or a pause just before an evaluation or a tagged save; xfail `test_a_pause_just_before_an_evaluation_loses_no_residual` |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
 | [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
 | [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **partly**: `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[5]`. Left: as for K10; xfail `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[30]` |
-| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some or is a stream, after three attempts; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
+| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, a stream's other shards, and an evaluation's stream, whose sampling was undone; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some or is a stream, after three attempts; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`, `test_a_ranks_part_is_known_through_unseeded_noise_in_all_of_its_parts`. Left: unseeded noise that drowns every part of an item, whose refusal was undone; xfail `test_a_ranks_part_is_known_though_unseeded_noise_drowns_it` |
-| [K14](bugs/undeclared-state-is-lost.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: A refusal was weighed, and none was built; xfail `test_a_scheduler_that_is_not_declared_resumes_or_is_refused`, which shows a part |
+| [K14](bugs/undeclared-state-is-lost.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **partly**: `test_an_undeclared_scheduler_is_refused_in_the_first_step`. Left: a scheduler that the first update does not step, any other variable, and `join`; xfail `test_an_undeclared_scheduler_that_steps_seldom_resumes_or_is_refused` |
 | [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **partly**: For lhotse's dynamic and simple samplers, `test_each_cut_counts_once_through_resumes_on_other_workers`. Impossible for streams. Left: other samplers; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
 | [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead`. Left: a script that reads ahead and never calls the wrapper; xfail `test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead` |
 | [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`. Left, and impossible: a kill between that save and the next epoch, until which a script that breaks to stop makes the same calls; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
@@ -41,18 +42,16 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **partly**: `test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum`. Left: a true 2.7 reads as 17, where it read 1,000, and one far above 10 reads too low; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; xfail `test_the_first_copy_fills_a_shared_tensor_that_differs` |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
-| [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: a tie that the script makes after the start; xfail: that test's case `TiedLater` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **partly**: `bursts_that_keep_coming_spoil_no_step_between_them`. Left: bursts of about 1,000 times or more. 28 of 196 patterns fail, against 150 in 0.2.0, but four of them passed there; xfail `test_under_join_huge_bursts_spoil_no_step_between_them` |
 | [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
 | [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
 | [accelerate resume restarts a zipped loader](bugs/accelerates-resume-restarts-a-zipped-loader.md) | Accelerate's resume restarts a second loader that is zipped with the first | wrong | new | **open**: It now warns, and zipping both loaders' `epochs()` is exact; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_zipped_loader` |
 | [accelerate resume loses a prefetched batch](bugs/accelerates-resume-loses-a-prefetched-batch.md) | Accelerate's resume loses the batch that a script's prefetcher holds | wrong | new | **open**: No fix was built; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_prefetcher` |
-| [shared tensors (replaced)](bugs/a-load-cut-off-a-view.md) | A load cuts off a tensor that the script replaces for its object and another holder together | wrong | caused by a fix | **partly**: `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`. Left: by reading, a constant array that is wrapped anew at each stage is overwritten (no test). Also a running worker's copy; xfail `test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders` |
+| [shared tensors (replaced)](bugs/a-load-cut-off-a-view.md) | A load cuts off a tensor that the script replaces for its object and another holder together | wrong | caused by a fix | **partly**: `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`. Left: as under `torch.load`, a view of borrowed memory, and a running worker's copy, which cannot tell it from a constant; xfail `test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders` |
 | [accepted schedules](bugs/other-schedulers-kept-the-old-rate.md) | An accepted change of schedulers, or of a `LambdaLR`'s function, keeps the old rate, which can be 0 | wrong | new | **partly**: `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step`, `test_an_accepted_schedule_has_the_rates_of_a_new_run`. Left: a `LambdaLR` keeps a rate other than 0, or inside a `SequentialLR` any rate, until its next step; xfail `test_a_function_that_had_not_run_out_gives_its_new_rate_at_once` |
 | [unseen changes (own)](bugs/an-own-schedulers-change-went-unseen.md) | A resume undoes a change to a script's own scheduler | wrong | new | **open**: Comparing its numbers refused plain restarts, and was undone; xfail `test_a_new_setting_of_a_scripts_own_scheduler_is_noticed` |
 | [unseen changes (sample)](bugs/accepted-items-kept-the-epochs-place.md) | Accepted items do not start the epoch again, so some count twice and some never | wrong | new | **open**: Starting the epoch again repeated batches under a standing accept, and was undone; xfail: one case of `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change` |
-| [an accepted mix replays an endless stream](bugs/accepted-data-replayed-an-endless-stream.md) | New shares of a mix make its endless streams repeat all their seeds | wrong | new | **partly**: `test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again`. Left: a launch on finite data in between; no test |
 | [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: Not tried; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
 | [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`. Left: a job's first swings. Runs of 1,000 steps lose 0.4%; xfail `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` |
@@ -65,11 +64,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
 | [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **partly**: `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`. Left: a run's first step; no test |
-| [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **open**: Not tried; no test |
-| [a numpy constant is overwritten](bugs/a-numpy-constant-is-overwritten.md) | A resume overwrites a constant array that the state names through `torch.from_numpy` | wrong | new | **open**: Not tried; no test |
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
 | [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
-| [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **open**: Not tried; no test |
+| [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **partly**: Undone for evaluations, `test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields`. Left: one shard of a training stream, as in 0.2.0; xfail: that test's case `training` |
 | [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
@@ -89,13 +86,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a drain in a resume](bugs/a-drain-in-a-resume.md) | A drain while a job reads its checkpoint can leave the rest without a quorum, and waiting | hang | new | **partly**: `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait` |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
-| [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream` (no test), and a job's only worker; xfail `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
+| [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream`, and a job's only worker; xfail `test_a_batch_that_kills_the_workers_that_score_a_stream_is_dropped`, `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
 | [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`. Left: the integrations add some once, after `join`; no test |
 | [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
 | [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; xfail `test_a_finished_job_runs_again_with_a_new_command_on_some_ranks` |
-| [a late worker fails its final load](bugs/a-late-worker-failed-its-last-load.md) | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **partly**: `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`. Left, by reading: a sharded replica still reads; no test |
-| [a restart in a second stage differs](bugs/workers-disagreed-on-first-tensors.md) | A restart in a second `Job` differs if an object names constants | crash | caused by a fix | **partly**: `test_an_object_goes_on_after_a_load_as_if_unbroken`. Left: an object that keeps assigning the constant with which the stage began; xfail `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` |
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
@@ -108,9 +103,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again, since it takes 45 core-hours; no test |
 | [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
 | [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
-| [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: No fix was built; xfail `test_an_object_that_all_items_share_is_read_only_a_few_times` |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
-| [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: Not tried; the checks of promises list it, and `make test` has no test |
+| [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: No fix was built; xfail `test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches` |
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
@@ -147,7 +141,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md): only a load that really was ignored may touch the state. Left: the refusing `join`, where the old rule was wrong |
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
-| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **partly**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns. Left: that rule excuses parted turns even with no fault |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
 | [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **fixed**: `test_the_last_member_is_told_that_the_job_ends_though_the_other_is_written_off`. They return `False`. That the job ends is K30 |
 | [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **fixed**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`, `test_with_no_restarts_no_host_runs_the_script_again_after_a_drain`, `test_each_run_after_a_jobs_end_counts_as_a_restart` |
@@ -177,6 +170,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
+| [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
+| [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, cases `Tied` and `TiedLater` |
+| [an accepted mix replays an endless stream](bugs/accepted-data-replayed-an-endless-stream.md) | New shares of a mix make its endless streams repeat all their seeds | wrong | new | **fixed**: `test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again` |
+| [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `PutAside` |
+| [a numpy constant is overwritten](bugs/a-numpy-constant-is-overwritten.md) | A resume overwrites a constant array that the state names through `torch.from_numpy` | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `StagedArrays` |
 | [heirs replay a step with no member](bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **fixed**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back` |
 | [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **fixed**: `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0`, `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **fixed**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none` |
@@ -328,6 +326,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a stale pwd mixes two folders](bugs/a-stale-pwd-mixes-two-folders.md) | One command in two folders was taken for one job | wrong | caused by a fix | **fixed**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job` |
 | [lightning only some ranks reopen the epoch](bugs/only-some-ranks-reopened-an-epoch.md) | With a callback on one rank, Lightning's ranks resume a stop in different epochs | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_a_stop_alike_if_one_worker_has_a_callback` |
 | [a drill passes undeclared patience](bugs/a-drill-passes-undeclared-patience.md) | The drill passes a script whose counter for early stopping is not declared | wrong | new | **fixed**: `test_an_undeclared_counter_that_only_stops_the_job_is_found` |
+| [shard order rewinds at every restart](bugs/shard-order-rewound-at-every-restart.md) | One launch that accepts `shard-order` repeats its half-read shards at each restart | wrong | new | **fixed**: `test_an_accept_that_stays_set_starts_shards_again_only_if_their_order_is_new` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
@@ -357,6 +356,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a drain costs the warnings requeue](bugs/a-drain-costs-the-warnings-requeue.md) | A time limit during a slow drain past a `Job` is not requeued | hang | caused by a fix | **fixed**: `test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last` |
 | [master is localhost on its own host](bugs/master-is-localhost-on-its-own-host.md) | Ranks never met if only rank 0's host called itself localhost | hang | caused by a fix | **fixed**: `test_localhost_confines_only_a_job_whose_ranks_are_all_here` |
 | [lightning hangs on one ranks dead loader](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, all wait if one rank's loader process is killed in a batch | hang | caused by a fix | **fixed**: That part of the fix was undone; no test |
+| [a late worker fails its final load](bugs/a-late-worker-failed-its-last-load.md) | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **fixed**: `test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount`, `test_a_sharded_replica_that_replays_the_jobs_end_needs_no_mount` |
+| [a restart in a second stage differs](bugs/workers-disagreed-on-first-tensors.md) | A restart in a second `Job` differs if an object names constants | crash | caused by a fix | **fixed**: `test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again` |
 | [K39](bugs/two-close-pauses-count-as-one.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **impossible**: if the worker sends nothing between them. Measured, a gap of 3 ms suffices. The first case, on a loaded machine, was not traced |
 | [K45](bugs/a-broken-gloo-link-ended-the-job.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **fixed**: `test_a_connection_that_breaks_in_an_update_is_not_the_scripts_fault`, `test_a_sharded_resume_of_a_whole_jobs_adafactor_is_refused_by_name` |
 | [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **fixed**: `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
@@ -416,6 +417,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder` |
+| [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **fixed**: `test_an_object_that_all_items_share_is_read_only_a_few_times` |
 | [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **fixed**: `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` |
 | [K57](bugs/poor-messages.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **fixed**: `test_options_that_make_no_sense_are_refused`. The advice and the MTU needed no change: `test_a_path_that_narrows_after_the_first_step_is_named` |
 | [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_into_a_pipe_while_it_saves`, `test_a_script_can_print_though_a_scheduler_signals_its_tee_before_the_launcher` |
@@ -479,6 +481,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a warning is lost in a start](bugs/a-warning-is-lost-in-a-start.md) | SIGUSR1 or SIGUSR2 is lost if it comes while a stalled launcher starts a worker | promise | new | **fixed**: `test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it` |
 | [the doctor counts one worker a host](bugs/the-doctor-counts-one-worker-a-host.md) | The doctor passes a host that has memory for only one of its workers | promise | new | **fixed**: `test_all_of_a_hosts_workers_share_its_memory_and_its_room` |
 | [a starved listener turns peers away](bugs/a-starved-listener-turns-peers-away.md) | Dials fail if over 512 come at once while either end is short of processor time, which made a test flaky | promise | new | **fixed**: `a_peer_that_is_taken_for_an_idler_again_and_again_gets_in` |
+| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |

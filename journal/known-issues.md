@@ -11,7 +11,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
 | [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, `test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end`. Left: a program or native library whose error the function ignores, and a forked child; xfail: the first test's case of `os.system` |
-| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **open**: Letting a spike's residual wait spoilt the saved model. The other cases were not tried; xfail `test_a_spike_of_six_steps_loses_no_residual_with_the_wrappers_tuning` |
+| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**: A lone spike of up to 16 steps loses nothing, `test_a_large_spike_loses_no_residual_with_the_wrappers_tuning`. Impossible: a lost machine, a load, and some longer spike (xfail: that test's case `17`). Not built: a reboot and a periodic checkpoint, which would cost a write to disk in each step, and a flush for each save |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **partly**: Of 14 items, nine are wholly the script's doing, one is impossible, and Lightning's is fixed: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: what the rows K1, K19 and "all restart overwrites checkpoint" list, with their xfails |
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Keeping such files filled the disk of a script that does resume, and was undone; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
@@ -20,7 +20,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **partly**: `test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual`. Left: a drain or a pause just before an evaluation or a tagged save; xfail `test_a_pause_just_before_an_evaluation_loses_no_residual` |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
-| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
+| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step`. Also a deep dip's second step; xfail `test_under_join_the_second_of_two_tiny_steps_takes_no_old_error` |
 | [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **partly**: `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[5]`. Left: as for K10; xfail `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step[30]` |
 | [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, a stream's other shards, and an evaluation's stream, whose sampling was undone; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some or is a stream, after three attempts; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`, `test_a_ranks_part_is_known_through_unseeded_noise_in_all_of_its_parts`. Left: unseeded noise that drowns every part of an item, whose refusal was undone; xfail `test_a_ranks_part_is_known_though_unseeded_noise_drowns_it` |
@@ -42,7 +42,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **partly**: `test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum`. Left: a true 2.7 reads as 17, where it read 1,000, and one far above 10 reads too low; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; xfail `test_the_first_copy_fills_a_shared_tensor_that_differs` |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
-| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **partly**: `bursts_that_keep_coming_spoil_no_step_between_them`. Left: bursts of about 1,000 times or more. 28 of 196 patterns fail, against 150 in 0.2.0, but four of them passed there; xfail `test_under_join_huge_bursts_spoil_no_step_between_them` |
 | [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
 | [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
@@ -54,15 +53,14 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [unseen changes (sample)](bugs/accepted-items-kept-the-epochs-place.md) | Accepted items do not start the epoch again, so some count twice and some never | wrong | new | **open**: Starting the epoch again repeated batches under a standing accept, and was undone; xfail: one case of `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change` |
 | [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: Not tried; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
-| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`. Left: a job's first swings. Runs of 1,000 steps lose 0.4%; xfail `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` |
-| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a job's first swings. Runs of 1,000 steps lose 0.4 to 0.6%; xfail `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps` |
+| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`, `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps`. Left: a job's first 100 steps, and its first fall, which nothing foretells; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
+| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a job's first 100 steps and its first fall. Runs of 1,000 steps lost 0.4 to 0.6% before early falls counted; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
 | [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns, and has no test |
 | [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: a script that moves to a new folder before it imports ringsum; no test |
 | [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **partly**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left`. Left: outside `ringsum run`, a first command that never closes its ring; xfail `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` |
 | [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **partly**: `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. Left: the three steps after an abstainer's last gradient, in which a hung script is promised to be skipped; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
-| [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **open**: Not tried; no test |
 | [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **partly**: `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`. Left: a run's first step; no test |
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
 | [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
@@ -99,7 +97,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
 | [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: It did not recur in two runs of all labs. No fix was tried; xfail `test_no_flush_is_made_for_a_leaver_that_has_been_interrupted`, which shows a part |
 | [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout`. Left: the pair, and the overlapped backward pass. Not tried; xfail `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` |
-| [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to four steps (16 under `join`), and random pruning 1.6 times | promise | known | **open**: A spike needs many bits. Pruning was not tried; xfail `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
+| [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to 16 steps, and random pruning 1.6 times | promise | known | **open**: A spike needs many bits. Pruning needs rotations of new lengths on the CPU and the GPU, which were not built; xfail `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
 | [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again, since it takes 45 core-hours; no test |
 | [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
 | [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
@@ -109,8 +107,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; xfail `test_a_leaver_returns_by_another_command` |
-| [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **open**: Not tried; no test |
-| [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **open**: Not tried; no test |
+| [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
@@ -171,6 +168,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
+| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them`, `bursts_too_large_for_8_bits_spoil_no_step_between_them`, `test_under_join_huge_bursts_spoil_no_step_between_them`. A burst of over 16 steps is K10 |
+| [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **fixed**: `a_middling_rise_among_uneven_steps_spoils_no_later_step`. A larger one is followed by one noisy flush, as any mild spike is |
 | [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, cases `Tied` and `TiedLater` |
 | [an accepted mix replays an endless stream](bugs/accepted-data-replayed-an-endless-stream.md) | New shares of a mix make its endless streams repeat all their seeds | wrong | new | **fixed**: `test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again` |
 | [a shared tensor that comes back](bugs/a-shared-tensor-that-comes-back.md) | A resume cuts off a shared tensor that an object has put aside and taken back | wrong | caused by a fix | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, case `PutAside` |
@@ -417,6 +416,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder` |
+| [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **fixed**: `a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty` |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **fixed**: `test_an_object_that_all_items_share_is_read_only_a_few_times` |
 | [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **fixed**: `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` |
 | [K57](bugs/poor-messages.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **fixed**: `test_options_that_make_no_sense_are_refused`. The advice and the MTU needed no change: `test_a_path_that_narrows_after_the_first_step_is_named` |

@@ -47,7 +47,7 @@ def decode(value, path, flat):
     match value:
         case ["tensor" | "array", _, shape, *_]:
             return np.concatenate([part for _, part in sorted(flat[path].items())]).reshape(shape)
-        case ["dict" | "OrderedDict", pairs]:
+        case ["dict" | "OrderedDict", pairs] | ["OrderedDict", pairs, {"": int()}]:  # Versions.
             return {key: decode(each, f"{path}/{key}", flat) for key, each in pairs}
         case ["list" | "tuple", values]:
             return [decode(each, f"{path}/{at}", flat) for at, each in enumerate(values)]

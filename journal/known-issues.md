@@ -10,13 +10,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, `test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end`. Left: a program or native library whose error the function ignores, and a forked child; xfail: the first test's case of `os.system` |
+| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, `test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end`. Left: a program or native library whose error the function ignores; xfail: the first test's case of `os.system` |
 | [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**: A lone spike of up to 16 steps loses nothing, `test_a_large_spike_loses_no_residual_with_the_wrappers_tuning`. Impossible: a lost machine, a load, and some longer spike (xfail: that test's case `17`). Not built: a reboot and a periodic checkpoint, which would cost a write to disk in each step, and a flush for each save |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **partly**: Of 14 items, nine are wholly the script's doing, one is impossible, and Lightning's is fixed: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: what the rows K1, K19 and "all restart overwrites checkpoint" list, with their xfails |
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Keeping such files filled the disk of a script that does resume, and was undone; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
-| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`. Left: tensors from `to_local()`, and formats outside Python's own library; xfail `a_function_that_saves_one_processs_local_tensors_fails` |
+| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`, `a_function_that_saves_one_processs_local_tensors_fails`. Left: plain tensors that are converted or compressed, or an optimizer's alone; xfail `a_function_that_converts_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
-| [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **open**: Not tried; no test |
 | [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **partly**: `test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual`. Left: a drain or a pause just before an evaluation or a tagged save; xfail `test_a_pause_just_before_an_evaluation_loses_no_residual` |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
@@ -52,7 +51,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [unseen changes (own)](bugs/an-own-schedulers-change-went-unseen.md) | A resume undoes a change to a script's own scheduler | wrong | new | **open**: Comparing its numbers refused plain restarts, and was undone; xfail `test_a_new_setting_of_a_scripts_own_scheduler_is_noticed` |
 | [unseen changes (sample)](bugs/accepted-items-kept-the-epochs-place.md) | Accepted items do not start the epoch again, so some count twice and some never | wrong | new | **open**: Starting the epoch again repeated batches under a standing accept, and was undone; xfail: one case of `test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change` |
 | [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
-| [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: Not tried; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
 | [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`, `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps`. Left: a job's first 100 steps, and its first fall, which nothing foretells; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
 | buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a job's first 100 steps and its first fall. Runs of 1,000 steps lost 0.4 to 0.6% before early falls counted; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
 | [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns, and has no test |
@@ -61,7 +59,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **partly**: `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. Left: the three steps after an abstainer's last gradient, in which a hung script is promised to be skipped; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
-| [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step loses a real batch if its first pass takes several batches and its next takes one | wrong | caused by a fix | **partly**: `test_a_short_step_counts_its_real_batch_if_passes_take_unequal_numbers`. Left: a run's first step; no test |
+| [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step miscounts its batches if a pass takes several, or after Ctrl-C in a run's first step | wrong | caused by a fix | **partly**: `test_passes_of_several_batches_count_each_real_one_alike`, `test_a_runs_first_step_may_be_short_and_interrupted_in_its_last_pass`. Left: passes of unequal sizes in a script that reads ahead; xfail: the first test's last case |
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
 | [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **partly**: Undone for evaluations, `test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields`. Left: one shard of a training stream, as in 0.2.0; xfail: that test's case `training` |
@@ -76,7 +74,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_killed_job_starts_again_soon_on_wholly_other_machines` |
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
 | [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them`. Left: the program still ignores a SIGTERM that Python does not send; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
-| [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool`. Left: `imap` with a `chunksize`; xfail: that test's second case |
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker, which would otherwise never count again; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, `test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind` |
 | [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: a round that has no gradient itself, as in a `Job`'s evaluation; xfail `test_a_small_ring_skips_a_hung_script_in_its_second_empty_step` |
 | [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: By reading, each of three designs breaks a documented script or another promise, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
@@ -89,9 +86,10 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
 | [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; xfail `test_a_finished_job_runs_again_with_a_new_command_on_some_ranks` |
-| [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
+| [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out`. Left: file systems without extended attributes, `join`, files without the plain weights, and names that no run resumes from; xfail `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
+| [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -105,7 +103,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: No fix was built; xfail `test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches` |
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
-| [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **partly**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`. Left: a saving step whose passes were all refused; xfail `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; xfail `test_a_leaver_returns_by_another_command` |
 | [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
@@ -119,7 +116,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K66](attacks-on-the-cores-fixes.md) | 256 workers once took 29 s to recover after a heal, and five joiners and a ring of two once stood still for 58 s | lead/test | known | **open**: Not tried; no test |
 | [K68](bugs/reported-and-not-yet-reproduced.md) | Five failures from before the redesign were never reproduced, among them a joiner with no state for 120 s and a false `CallMismatch` | lead/test | known | **open**: Not tried; no test |
 | [K69](waits-in-vain.md) | The launcher once gave 75 for a script's own error, and a `Job` under agents once stalled for 120 s; each has a fix, but no log confirms its cause | lead/test | known | **open**: Both logs are gone, so neither sighting can be traced or given an xfail. The first's likely cause has `test_a_scripts_own_error_gives_the_code_though_its_process_is_slow_to_end`, and the second's [was staged and fixed](a-ring-that-only-a-resume-mends.md) |
-| [K70](promise-checks.md) | A mount that only seems to take writes might give a run that cannot save | lead/test | known | **open**: Not tried; no test |
 | [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: It is so. No fix was built; xfail `test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_way` |
 | [K73](what-is-still-inferred.md) | Discarded steps, interrupts, scalers and optimizers' widths are inferred, so an odd script may fool them | lead/test | known | **open**: Only a turn's passes are no longer guessed; no test |
 | [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: The test machine's kernel has no format of quota; no test |
@@ -139,6 +135,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [thinning misses](bugs/thinning-misses.md) | A later save is thinned if best weights come back by `copy_`, or with their `ringsum_state` | loss | new | **fixed**: `test_a_save_that_lacks_the_weights_of_a_later_run_is_not_outgrown` |
 | [leavers forget a written off absentee](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers return `True` at once if the others have been away for over `write_off_after` | loss | new | **fixed**: `test_the_last_member_is_told_that_the_job_ends_though_the_other_is_written_off`. They return `False`. That the job ends is K30 |
 | [a rerun despite restarts 0](bugs/a-rerun-despite-restarts-0.md) | With `--restarts 0`, a script that clears its folder runs again for its export, and loses its checkpoints | loss | caused by a fix | **fixed**: `test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter`, `test_with_no_restarts_no_host_runs_the_script_again_after_a_drain`, `test_each_run_after_a_jobs_end_counts_as_a_restart` |
 | [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **fixed**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`, and, where nodes share Slurm's submit folder, `test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts` |
@@ -168,6 +165,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
+| [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **fixed**: `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none`, `test_an_optimizer_that_lost_one_workers_pass_skips_alone` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them`, `bursts_too_large_for_8_bits_spoil_no_step_between_them`, `test_under_join_huge_bursts_spoil_no_step_between_them`. A burst of over 16 steps is K10 |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **fixed**: `a_middling_rise_among_uneven_steps_spoils_no_later_step`. A larger one is followed by one noisy flush, as any mild spike is |
 | [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, cases `Tied` and `TiedLater` |
@@ -326,11 +324,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning only some ranks reopen the epoch](bugs/only-some-ranks-reopened-an-epoch.md) | With a callback on one rank, Lightning's ranks resume a stop in different epochs | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_a_stop_alike_if_one_worker_has_a_callback` |
 | [a drill passes undeclared patience](bugs/a-drill-passes-undeclared-patience.md) | The drill passes a script whose counter for early stopping is not declared | wrong | new | **fixed**: `test_an_undeclared_counter_that_only_stops_the_job_is_found` |
 | [shard order rewinds at every restart](bugs/shard-order-rewound-at-every-restart.md) | One launch that accepts `shard-order` repeats its half-read shards at each restart | wrong | new | **fixed**: `test_an_accept_that_stays_set_starts_shards_again_only_if_their_order_is_new` |
+| [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **fixed**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
 | [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
 | [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
+| [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **fixed**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool` |
 | [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **fixed**: `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, `test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins` |
 | [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **fixed**: `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
 | [K32](bugs/a-cut-off-ring-gets-a-rival.md) | A healthy ring stops after 450 s without its store, until that is back | hang | known | **no bug**: The lease is what keeps a cut-off run from stepping beside its successor. The guarantees state it, and the brief lets steps be delayed |
@@ -416,6 +416,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a shells retry is barred](bugs/a-shells-retry-is-barred.md) | A shell's retry is barred from the live job after `sys.exit` with an open ring | crash | caused by a fix | **fixed**: `test_a_command_that_exits_with_its_ring_open_may_be_tried_again_by_another` |
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder` |
+| [a bucket without delete never resumes](bugs/a-bucket-without-delete-never-resumes.md) | With S3 keys that cannot delete, a job saves and cannot resume | crash | new | **fixed**: `test_a_job_resumes_where_nothing_can_be_removed` |
+| [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **fixed**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`, `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **fixed**: `a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty` |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **fixed**: `test_an_object_that_all_items_share_is_read_only_a_few_times` |
 | [K67](bugs/a-dropped-residual-is-listed-late.md) | With the store down, a dropped residual is listed in `write_offs` only once the ring closes | promise | known | **fixed**: `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` |
@@ -481,6 +483,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a warning is lost in a start](bugs/a-warning-is-lost-in-a-start.md) | SIGUSR1 or SIGUSR2 is lost if it comes while a stalled launcher starts a worker | promise | new | **fixed**: `test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it` |
 | [the doctor counts one worker a host](bugs/the-doctor-counts-one-worker-a-host.md) | The doctor passes a host that has memory for only one of its workers | promise | new | **fixed**: `test_all_of_a_hosts_workers_share_its_memory_and_its_room` |
 | [a starved listener turns peers away](bugs/a-starved-listener-turns-peers-away.md) | Dials fail if over 512 come at once while either end is short of processor time, which made a test flaky | promise | new | **fixed**: `a_peer_that_is_taken_for_an_idler_again_and_again_gets_in` |
+| [a refused step was summed by buckets](bugs/a-refused-step-was-summed-by-buckets.md) | The hook's resume differs in the last bits if its first step is refused and mended | promise | caused by a fix | **fixed**: `test_a_resume_is_exact_though_the_hooks_first_step_is_refused` |
+| [an unfinished checkpoint stays](removal-by-record.md#two-promises-of-020-that-stay-narrower) | After all die in a save, the next launch names the unfinished checkpoint, where 0.2.0 removed it | promise | caused by a fix | **impossible**: It cannot be told from a confirmed save beside a restored log |
+| [a full disk ends a resume at once](bugs/a-full-disk-ends-a-resume.md) | A disk that is full for a moment ends a resume | promise | new | **fixed**: `test_a_resume_outlasts_a_full_disk` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |

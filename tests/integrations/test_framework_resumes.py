@@ -7,6 +7,7 @@ from importlib import metadata
 import pytest
 import torch
 from framework_trials import HERE, Outcome, run
+from open_bugs import given, is_open
 from sweeping import assert_ends_alike, batches, swept
 
 
@@ -37,6 +38,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
     [
         "accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint",
         "accelerate_spares_a_run_that_it_has_not_resumed",
+        "accelerates_group_adds_no_variable_once_it_has_threads",
         "accelerate_copies_a_prepared_model",
         "accelerate_applies_a_sum_twice_and_refuses_what_is_added_to_it",
         "accelerate_keeps_its_batch_in_a_save_after_an_exception",
@@ -140,20 +142,41 @@ def test_a_resume_that_finds_another_order_says_so(framework, tmp_path):
     assert "the loader gives other batches" in job.succeeded().log
 
 
-@pytest.mark.xfail(strict=True, reason="a generator that the sampler does not hold is not saved")
-def test_a_resume_finds_an_order_that_a_modules_own_generator_drew(tmp_path):
+@pytest.mark.parametrize("framework", BY_STEPS)
+def test_a_resume_finds_an_order_that_a_modules_own_generator_drew(framework, tmp_path):
+    case = "module's generator", BY_STEPS[framework]
+    stock = swept(framework, tmp_path / "stock", *case, stock=True)
+    assert_ends_alike(swept(framework, tmp_path / "ours", *case, [("SIGKILL", 7)]), stock)
+
+
+@is_open("an-order-that-cannot-be-drawn-again")
+def test_a_resume_finds_an_order_that_each_pass_shuffles_in_place(tmp_path):
     stock = swept("accelerate", tmp_path / "stock", "unrepeatable", stock=True)
     ours = swept("accelerate", tmp_path / "ours", "unrepeatable", stops=[("SIGKILL", 7)])
     assert_ends_alike(ours, stock)
 
 
-@pytest.mark.xfail(strict=True, reason="the frameworks' own resumes skip that epoch's end")
 @pytest.mark.parametrize("framework", ["transformers", "lightning"])
 def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(framework, tmp_path):
+    if framework == "lightning" and metadata.version("lightning").startswith("2.4."):
+        pytest.skip("this release resumes at an epoch's end by other rules")
     every_four = {"saving": {"every_n_train_steps": 4}}
     more = every_four if framework == "lightning" else BY_STEPS[framework] | {"save_steps": 4}
     stock = swept(framework, tmp_path / "stock", more=more, stock=True)
     ours = swept(framework, tmp_path / "ours", more=more, fault=[1, "validation", 1], restarts=1)
+    assert_ends_alike(ours, stock)
+
+
+@pytest.mark.parametrize("stops_early", [False, True])
+def test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short(stops_early, tmp_path):
+    more = BY_STEPS["transformers"] | {"save_steps": 4, "save_total_limit": None}
+    more |= {"stops early": stops_early, "max_steps": 20 if stops_early else 8}
+    stock = swept("transformers", tmp_path / "stock", more=more, stock=True)
+    evaluations = len(stock.succeeded().recorded("score")[0])
+    given(evaluations < 5, "it stops before its twentieth step")
+    kill = {"fault": [1, "validation", evaluations], "restarts": 1}
+    ours = swept("transformers", tmp_path / "ours", more=more, **kill)
+    given(len(ours.codes) == 2, "it is killed")
     assert_ends_alike(ours, stock)
 
 

@@ -1,9 +1,14 @@
 """Saves and restores what a loader's order is drawn from: generators, and its samplers' counts."""
 
+import dis
+import inspect
 import json
 import random
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import cache
+from itertools import chain
+from types import CodeType
 from typing import Any
 
 import numpy as np
@@ -95,10 +100,34 @@ class Generators:
             kinds.append(kind := type(part).__name__)
             for key, each in [*(attributes := getattr(part, "__dict__", {})).items()]:
                 is_count = type(each) in counts and not isinstance(part, DataLoader)
-                has_state = isinstance(each, _KINDS) and not isinstance(each, random.SystemRandom)
-                if is_count or has_state:
+                if is_count or _has_state(each):
                     library = type(each).__module__.partition(".")[0]
                     yield f"{kind} {kinds.count(kind)} {key} {library}", attributes, key
+            for variables, key in _named_generators(type(part)):
+                library = type(variables[key]).__module__.partition(".")[0]
+                yield f"{variables['__name__']}.{key} {library}", variables, key
+
+
+def _named_generators(kind: type) -> Iterator[tuple[dict[str, Any], str]]:
+    """The generators among a module's variables that the methods of a sampler or stream name."""
+    for owner in kind.__mro__:
+        for method in filter(inspect.isfunction, vars(owner).values()):
+            for key in _names_in(method.__code__):
+                each = method.__globals__.get(key)
+                if _has_state(each) and each is not torch.default_generator:
+                    yield method.__globals__, key
+
+
+@cache
+def _names_in(code: CodeType) -> list[str]:
+    """The global variables that it reads."""
+    names = [each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL"]
+    inner = (each for each in code.co_consts if isinstance(each, CodeType))
+    return [*dict.fromkeys(chain(names, *map(_names_in, inner)))]
+
+
+def _has_state(value: object) -> bool:
+    return isinstance(value, _KINDS) and not isinstance(value, random.SystemRandom)
 
 
 def only_globals(state: State) -> State:

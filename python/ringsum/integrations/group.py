@@ -13,7 +13,6 @@ from ringsum.torch import backend
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.group import Group
 
-_NO_ADDRESS = "unused.invalid"
 _HAS_GROUP = "_RINGSUM_HAS_GROUP"
 """A worker's children inherit it, such as loaders that are spawned and import the script again."""
 _OF_THE_GROUP = ("coordinator", "job", "name", "rank", "workers", "secret", "patience")
@@ -44,20 +43,20 @@ def export_place() -> None:
 def start() -> None:
     """Makes the default group on ringsum's backend. One that the script has made is kept."""
     export_place()
-    if os.environ.get("MASTER_ADDR") == _NO_ADDRESS:
-        del os.environ["MASTER_ADDR"]
-    backend.init()
+    # A new variable may move them all, under a ring's thread that is resolving a name.
     os.environ[_HAS_GROUP] = "1"
+    backend.init()
 
 
 def start_for_accelerate() -> None:
     """Accelerate asks for an address even if it has a group, and on CPUs would train alone."""
-    start()
-    os.environ.setdefault("MASTER_ADDR", _NO_ADDRESS)
+    export_place()
+    os.environ.setdefault("MASTER_ADDR", backend.NO_ADDRESS)
     if not torch.cuda.is_available():
         os.environ.setdefault("ACCELERATE_USE_CPU", "true")
         # Older releases would say "cpu:0", to which Trainer cannot load a checkpoint.
         os.environ.setdefault("ACCELERATE_TORCH_DEVICE", "cpu")
+    start()
 
 
 def wait_at_least(seconds: float) -> None:

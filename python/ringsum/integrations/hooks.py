@@ -103,6 +103,11 @@ class Hooks:
         while self.states:
             self.states.pop().close()
 
+    def give_up(self) -> None:
+        """Ends any worker that waits for this one's gradient. If none does, all can still save."""
+        for each in self.states:
+            each.ring.close()
+
     def state_dict(self) -> dict[str, Any]:
         """Small, and the same on every worker."""
         return {key: _state_of(each) for key, each in self._by_key().items()}

@@ -41,6 +41,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         super().setup_environment()
         if (trainer := self.lightning_module.trainer).state.fn == "fit":
             self._place = Place(trainer, self._resumes_in_epoch)
+            vars(trainer.fit_loop)["run"] = self._fit
 
     def setup(self, trainer: pl.Trainer) -> None:
         super().setup(trainer)
@@ -115,6 +116,17 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         super().on_exception(exception)
         if isinstance(exception, pl.utilities.exceptions.SIGTERMException):
             exception.code = 128 + signal.SIGTERM
+
+    def _fit(self) -> None:
+        """A hook for exceptions may wait for all workers, as a save does."""
+        loop = self.lightning_module.trainer.fit_loop
+        try:
+            type(loop).run(loop)
+        except pl.utilities.exceptions.SIGTERMException:  # All have agreed to raise it.
+            raise
+        except BaseException:
+            self.ringsum.give_up()
+            raise
 
     def _saves_after_next(self) -> bool:
         """Or may, if a metric has improved."""

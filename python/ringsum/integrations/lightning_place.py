@@ -11,6 +11,7 @@ from torch import Tensor
 from torch.utils.data import DistributedSampler
 
 from ringsum.integrations import lightning_counts as counts
+from ringsum.integrations import lightning_ends as ends
 from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
 from ringsum.integrations.generators import State, only_globals
@@ -56,12 +57,13 @@ class Place:
         self._is_cut_short = self._has_trained = False
         """The fit has stopped inside this epoch, and this launch has begun a batch."""
         self._old_turn: int | None = None
-        self._is_resized = self._has_epoch_hooks = False
+        self._is_resized = self._has_epoch_hooks = self._has_own_end = False
         self._first_told = 0
         """An epoch that began under DDP, or under 0.2.0, ends untold."""
         self._fresh: list[State] = []
         self._made = 0
         """So many loaders of this epoch."""
+        self._plateau_steps, self._owes_validation = ends.PlateauSteps(trainer), False
         vars(self._loop)["setup_data"] = self._make_loaders
 
     def follow(self, loader: Any) -> Any:
@@ -92,6 +94,8 @@ class Place:
         elif "marks" not in saved:
             self._first_told = loop["epoch_progress"]["current"]["started"]
         self._last_length = saved.get("length", math.inf)
+        if self._is_wanted is not False:
+            self._plateau_steps.load_state_dict(saved.get("plateau_steps", {}))
         if (self._is_wanted is False and not old) or "combined_loader" in loop["state_dict"]:
             return
         self._is_optional, self._metrics = not (old or self._is_wanted), saved.get("metrics")
@@ -110,6 +114,9 @@ class Place:
         if batches is None:
             self._is_resuming = progress["is_last_batch"]
             counts.rewind(loop, progress["current"]["processed"])
+            self._owes_validation = saved.get("owes_validation", False)
+            for each in (progress["current"], progress["total"]) if self._owes_validation else ():
+                each["completed"] = each["processed"]  # Or Lightning begins the next epoch.
             # Lightning then throws its first pass away, which uses up a sampler's loaded place.
             is_complete = progress["current"]["completed"] == progress["current"]["processed"]
             self._ends_an_epoch = is_complete and epochs["started"] > epochs["processed"]
@@ -127,21 +134,26 @@ class Place:
         own = (self._is_resuming and self._loaded) or self._marks(loop)
         logged = self._trainer._logger_connector._callback_metrics
         metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
-        epoch = {"length": self._last_length, "is_cut_short": self._is_cut_short}
+        epoch: dict[str, Any] = {"length": self._last_length, "is_cut_short": self._is_cut_short}
         epoch |= {"turn": self._turn(), "accumulation": self._trainer.accumulate_grad_batches}
+        epoch["plateau_steps"] = self._plateau_steps.state_dict()
+        epoch["owes_validation"] = self._can_end_after_a_resume()
         return {"marks": marks.gathered(own), "metrics": metrics} | epoch
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
         vars(self._loop).update(on_advance_start=self._begin_epoch, advance=self._run_epoch)
         saves = _script_has(self._trainer, "on_save_checkpoint", "state_dict")
-        self._script_saves, self._has_epoch_hooks = (  # A callback may be rank 0's alone.
+        has_own_end = _script_has(self._trainer, "on_train_epoch_end")
+        # A callback may be rank 0's alone.
+        self._script_saves, self._has_epoch_hooks, self._has_own_end = (
             self._trainer.strategy.reduce_boolean_decision(each, all=False)
-            for each in (saves, _acts_on_epochs(self._trainer))
+            for each in (saves, _acts_on_epochs(self._trainer), has_own_end)
         )
         for index, data in enumerate(self._followed()[: len(self._loaded)]):
             self._loaded[index] = self._take_up(data, self._loaded[index])
         self._keep_the_sample()
+        self._plateau_steps.catch_up()
         if self._ends_an_epoch:
             self._loaded = []  # A save at that end has what its hooks have changed.
         if self._is_resuming and self._loop.epoch_progress.current.processed < self._next_epoch:
@@ -233,6 +245,13 @@ class Place:
         is_harmless = is_indexed and not self._has_epoch_hooks
         return is_harmless if self._is_wanted is None else self._is_wanted
 
+    def _can_end_after_a_resume(self) -> bool:
+        """The script's hook may need what the steps have gathered, which no checkpoint has."""
+        trainer = self._trainer
+        if counts.IS_2_4 or not ends.precedes_the_last_validation(trainer):
+            return False
+        return not (self._has_own_end or ends.watches_a_training_mean(trainer))
+
     def _take_up(self, data: Followed, mark: Mark) -> Mark:
         """Before any hook of an epoch, since those may change the loader."""
         data.teller.is_needless |= mark.script_tells
@@ -247,6 +266,7 @@ class Place:
         epoch, self.stream_length = self._loop.epoch_progress.current.processed, math.inf
         self._is_resuming &= epoch < self._next_epoch
         self._is_cut_short = False
+        self._plateau_steps.forget()
         for data in self._followed():
             data.trained.clear()
             data.resumed.clear()
@@ -261,6 +281,8 @@ class Place:
         type(self._loop).advance(self._loop)
         is_stopping = trainer.should_stop or 0 <= trainer.max_steps <= trainer.global_step
         self._is_cut_short = is_stopping and not steps._num_ready_batches_reached()
+        if steps._num_ready_batches_reached():
+            self._plateau_steps.expect()
         watched = {each.monitor for each in trainer.lr_scheduler_configs if each.reduce_on_plateau}
         is_first_end = self._has_trained or self._ends_an_epoch
         if is_first_end and watched <= trainer._logger_connector._callback_metrics.keys():
@@ -309,11 +331,13 @@ class Place:
         """A checkpoint by steps comes before that step's validation, which Lightning would skip."""
         loop = self._loop.epoch_loop
         is_before = getattr(loop, "restarted_on_train_batch_end", False)
-        if is_before and self._metrics is not None and loop._should_check_val_fx(None):
+        is_due = is_before or self._owes_validation
+        if is_due and self._metrics is not None and loop._should_check_val_fx(None):
             self._trainer.callback_metrics.update(self._metrics)
             stage = pl.loops.evaluation_loop.RestartStage.RESTARTED_MID_EVALUATION
             loop.val_loop.restarting, loop.val_loop._restart_stage = False, stage
-            loop._batches_that_stepped -= not loop._should_accumulate()  # It is counted twice.
+            # Lightning counts that batch twice.
+            loop._batches_that_stepped -= is_before and not loop._should_accumulate()
 
     def _followed(self) -> list[Followed]:
         loaders = getattr(self._loop._combined_loader, "flattened", ())

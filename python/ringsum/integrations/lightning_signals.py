@@ -29,6 +29,7 @@ def answer_between_steps(trainer: pl.Trainer) -> None:
         increment_ready=answers.begin_batch, increment_processed=answers.end_update
     )
     vars(steps.val_loop).update(run=answers.validate, _evaluation_step=answers.validate_batch)
+    vars(trainer.strategy)["pre_backward"] = answers.begin_update
     vars(steps)["on_advance_end"] = answers.end_batch
     vars(trainer.fit_loop)["on_advance_end"] = answers.end_epoch
 
@@ -53,7 +54,7 @@ class _ChildsEnd:
         try:
             self._usual(*arguments)
         except RuntimeError as error:
-            if (answers := self.answers()) is None or answers.may_be_interrupted():
+            if (answers := self.answers()) is None or not answers.holds_back(error):
                 raise
             logger.warning("%s", error)
 
@@ -64,7 +65,8 @@ class _Answers:
     def __init__(self, trainer: pl.Trainer) -> None:
         self._trainer, self._steps = trainer, trainer.fit_loop.epoch_loop
         self._agreed: set[int] = set()
-        self._is_in_a_batch = False
+        self._is_in_a_batch = self._is_updating = False
+        self._held: RuntimeError | None = None
         self._is_cut_short = False
         """The script has answered SIGTERM with `should_stop`, so the fit has not finished."""
 
@@ -75,8 +77,15 @@ class _Answers:
         if not is_fit or self._trainer.validating or self._is_in_a_batch:
             self._trainer._signal_connector.received_sigterm = True
 
-    def may_be_interrupted(self) -> bool:
-        return not (signals.has_come(signal.SIGTERM) or self._trainer.received_sigterm)
+    def holds_back(self, error: RuntimeError) -> bool:
+        """Without a SIGTERM it is raised before the next read, which it might have to interrupt."""
+        if self._is_updating:
+            self._held = error
+        return self._is_updating or self._has_sigterm()
+
+    def begin_update(self, *arguments: object) -> None:
+        self._is_updating = True
+        type(strategy := self._trainer.strategy).pre_backward(strategy, *arguments)
 
     def begin_batch(self) -> None:
         """Until the update has ended, a worker sees its own signal, as under DDP."""
@@ -87,13 +96,17 @@ class _Answers:
             self._trainer._signal_connector.received_sigterm = True
 
     def end_update(self) -> None:
+        self._is_updating = False
         self._is_in_a_batch = self._trainer._signal_connector.received_sigterm = False
         type(progress := self._steps.batch_progress).increment_processed(progress)
         if not self._steps._should_accumulate():
             self._agree()
 
     def validate(self) -> object:
-        results = type(loop := self._steps.val_loop).run(loop)
+        loop = self._steps.val_loop
+        for loader in getattr(loop._combined_loader, "flattened", ()):
+            _drop_dead_processes(loader)
+        results = type(loop).run(loop)
         if not self._trainer.sanity_checking:
             self._agree()
         return results
@@ -106,6 +119,9 @@ class _Answers:
         self._is_cut_short = self._trainer.received_sigterm and self._trainer.should_stop
         with self._going_on():
             type(self._steps).on_advance_end(self._steps, *arguments)
+        held, self._held = self._held, None
+        if held and not self._has_sigterm():
+            raise held
         if self._steps._should_accumulate():  # Lightning would not begin the step's next batch.
             self._trainer._signal_connector.received_sigterm = False
         elif not self._steps.done:
@@ -128,6 +144,9 @@ class _Answers:
             if not self._trainer.received_sigterm:
                 raise
 
+    def _has_sigterm(self) -> bool:
+        return bool(signals.has_come(signal.SIGTERM) or self._trainer.received_sigterm)
+
     def _outlast_signalled_loaders(self) -> None:
         handler = signal.getsignal(signal.SIGCHLD)
         if callable(handler) and threading.current_thread() is threading.main_thread():
@@ -148,6 +167,14 @@ class _Answers:
             signals.forget(signal.SIGTERM)
             logger.warning("Received SIGTERM, so all workers end after step %d", step)
             raise pl.utilities.exceptions.SIGTERMException
+
+
+def _drop_dead_processes(loader: Any) -> None:
+    """A loader with `persistent_workers` then starts new ones."""
+    processes = getattr(getattr(loader, "_iterator", None), "_workers", ())
+    if not all(each.is_alive() for each in processes):
+        loader._iterator._shutdown_workers()
+        loader._iterator = None
 
 
 def _requeue(trainer: pl.Trainer) -> None:

@@ -14,7 +14,7 @@ from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
 from ringsum.integrations.epochs import passes_of
 from ringsum.integrations.marks import Mark
-from ringsum.integrations.passes import Pass, Reading
+from ringsum.integrations.passes import Pass
 from ringsum.integrations.proxy import Proxy
 
 
@@ -29,6 +29,7 @@ class _Followed:
         """An epoch that began under a Trainer which told no sampler."""
         self.mark: Mark | None = None
         self.latest: Pass | None = None
+        self.is_empty = False
 
     def set_epoch(self, epoch: int) -> None:
         self.epoch = self.epochs_before + epoch
@@ -40,7 +41,9 @@ class _Followed:
     def begin(self) -> Any:
         return iter(self.loader)
 
-    def read(self) -> Reading:
+    def read(self) -> Iterator[Any]:
+        if self.is_empty:
+            return iter(())
         reading = self.passes.open(self.begin, self.mark)
         self.mark, self.latest = None, reading.record
         return reading
@@ -57,13 +60,17 @@ class Place(transformers.TrainerCallback):
         self._training: Pass | None = None
         self._loaded: tuple[int, Mark] | None = None
         self._folder = ""
+        self._has_generators = False
 
     @contextmanager
     def following(self) -> Iterator[None]:
         """Release 4 of Trainer has no method for leaving batches out, but calls a function."""
         trainer, module = self._trainer, transformers.trainer
         make, skip = trainer.get_train_dataloader, module.skip_first_batches
-        load_generators, has_loaded = trainer._load_rng_state, False
+
+        def load_generators(folder: str, usual: Any = trainer._load_rng_state) -> None:
+            if not self._has_generators:
+                usual(folder)
 
         def followed() -> Proxy:
             data = _Followed(make())
@@ -73,12 +80,10 @@ class Place(transformers.TrainerCallback):
             return Proxy(data.loader, data.read, set_epoch=data.set_epoch, _followed=data)
 
         def resumed(loader: Any, batches: int) -> Any:
-            nonlocal has_loaded
             if getattr(loader, "_followed", None) is not self._data:
                 return skip(loader, batches)
             # Trainer loads them after it has read a step's batches, and so repeats those draws.
-            load_generators(self._folder)
-            has_loaded = True
+            self.load_generators()
             self._resume(batches)
             return loader
 
@@ -89,7 +94,7 @@ class Place(transformers.TrainerCallback):
         with (
             patch.object(trainer, "_load_callback_state", load_state),
             patch.object(trainer, "get_train_dataloader", followed),
-            patch.object(trainer, "_load_rng_state", lambda x: has_loaded or load_generators(x)),
+            patch.object(trainer, "_load_rng_state", load_generators),
             patch.object(module, "skip_first_batches", resumed),
         ):
             yield
@@ -108,11 +113,22 @@ class Place(transformers.TrainerCallback):
                 self._data.passes.resume_between(mark.between)
             self._loaded = epoch + (mark.between is not None), mark
 
+    def load_generators(self) -> None:
+        """Earlier than Trainer would, which then does not."""
+        self._trainer._load_rng_state(self._folder)
+        self._has_generators = True
+
+    def precedes_the_epochs_end(self) -> bool:
+        """An epoch has had its last step, so a resume from here begins the next."""
+        return self._training is not None and self._is_last()
+
+    def give_no_batches(self) -> None:
+        self._data.is_empty = True
+
     def state_dict(self) -> dict[str, Any]:
         """All call it."""
         training = self._training
-        is_last = has_length(self._data.loader) and float(self._trainer.state.epoch or 0) % 1 == 0
-        if training is None or is_last:
+        if training is None or self._is_last():
             mark = self._data.passes.mark_between()
         else:
             mark = training.mark(training.given)
@@ -139,6 +155,9 @@ class Place(transformers.TrainerCallback):
         self._training = self._data.latest = None
         if not control.should_training_stop:
             self._shortfall = max(0, (self._data.epoch + 1) * self._epoch_steps - state.global_step)
+
+    def _is_last(self) -> bool:
+        return bool(has_length(self._data.loader) and (self._trainer.state.epoch or 0) % 1 == 0)
 
     def _count_whole_epochs(self) -> None:
         """For those few lines in which Trainer works out its epoch and batch from its step."""

@@ -5,6 +5,7 @@ import math
 import os
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -23,6 +24,7 @@ from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatc
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
 from ringsum.integrations.signals import outlasting_sigterm
+from ringsum.integrations.trainer_ends import OWED, evaluating_first, is_owed
 from ringsum.integrations.trainer_place import Place
 from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
@@ -84,7 +86,14 @@ class Trainer(transformers.Trainer):
         if self.args.ddp_timeout != transformers.TrainingArguments.ddp_timeout:
             group.wait_at_least(self.args.ddp_timeout)
 
-    def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
+    def train(
+        self,
+        resume_from_checkpoint: Any = None,
+        trial: Any = None,
+        ignore_keys_for_eval: list[str] | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        args = trial, ignore_keys_for_eval
         folder = resume_from_checkpoint
         if folder is True:
             folder = get_last_checkpoint(self.args.output_dir)
@@ -93,7 +102,11 @@ class Trainer(transformers.Trainer):
         self._place = place = Place(self, saved)
         self.callback_handler.callbacks[:0] = place, (events := _Events(self, folder, place))
         try:
-            with place.following(), pausing_on_sigterm(self) as self._pausing:
+            with (
+                place.following(),
+                evaluating_first(self, place, *args) if saved.get(OWED) else nullcontext(),
+                pausing_on_sigterm(self) as self._pausing,
+            ):
                 return super().train(resume_from_checkpoint, *args, **kwargs)
         finally:
             self.remove_callback(events)
@@ -168,6 +181,7 @@ class Trainer(transformers.Trainer):
         is_pausing = self._pausing is not None and self._pausing.is_agreed
         is_extra = is_pausing and self._saved_step != state.global_step
         place = self._place.state_dict() if self._place else {}
+        place[OWED] = self._place is not None and is_owed(self, self._place)
         with saves.filling(self.ringsum, path) as draft:
             try:
                 self._draft, chosen = draft, state.best_model_checkpoint

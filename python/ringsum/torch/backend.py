@@ -22,6 +22,8 @@ from ringsum.torch.meeting import is_confined_to_loopback, signed, store_on_loop
 
 __all__ = ["NAME", "Group", "init", "joined_late", "place"]
 
+NO_ADDRESS = "unused.invalid"
+"""A MASTER_ADDR for a framework that demands one, where the job has none."""
 _worlds = itertools.count()
 """Numbers this process's default groups, so that one never joins what is left of the last."""
 
@@ -35,7 +37,8 @@ def init(timeout: timedelta | None = None) -> None:
     if is_confined:
         # Gloo would listen wherever this machine's name leads.
         env.setdefault("GLOO_SOCKET_IFNAME", "lo")
-    if not {"MASTER_ADDR", "MASTER_PORT", "RANK", "WORLD_SIZE"} <= env.keys():
+    has_address = env.get("MASTER_ADDR", NO_ADDRESS) != NO_ADDRESS
+    if not has_address or not {"MASTER_PORT", "RANK", "WORLD_SIZE"} <= env.keys():
         dist.init_process_group(NAME, f"{NAME}://", timeout)
     elif is_confined and env.get("TORCHELASTIC_USE_AGENT_STORE") != "True":
         rank, size = int(env["RANK"]), int(env["WORLD_SIZE"])

@@ -7,7 +7,7 @@ from pathlib import Path
 import lightning
 import torch
 import trial
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils import data
 
@@ -246,6 +246,32 @@ class APlateauScheduler(BatchesThatSetEpochLists):
 
 class APlateauSchedulerAtAnEpochsEnd(APlateauScheduler):
     saving = ()
+
+
+class APlateauSchedulerAfterAnEpochsLastBatch(APlateauScheduler):
+    saving = (("every_n_train_steps", 2),)
+    on_train_epoch_start = lightning.LightningModule.on_train_epoch_start
+
+
+class AnEpochsOwnEndAfterItsLastBatch(APlateauSchedulerAfterAnEpochsLastBatch):
+    def on_train_epoch_end(self):
+        pass
+
+
+class AnEarlyStopByTheTrainingsMean(Script):
+    saving, Source = (("every_n_train_steps", 4),), BatchesThatSetEpochLists.Source
+
+    def configure_callbacks(self):
+        return EarlyStopping("mean")
+
+    def training_step(self, batch):
+        self.log("mean", 1.0, on_step=False, on_epoch=True)
+        return super().training_step(batch)
+
+
+class ListedBatchesBesideOtherState(BatchesThatSetEpochLists):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["vocabulary"] = "abc"
 
 
 class AnOrderThatIsFixedBeforeTheFit(BatchesThatSetEpochLists):

@@ -15,8 +15,10 @@ import torch
 import trial
 from accelerate.utils import InitProcessGroupKwargs, ProjectConfiguration
 from lightning.pytorch.callbacks import ModelCheckpoint, StochasticWeightAveraging
+from ringsum.integrations import group
 from ringsum.integrations.accelerate import Accelerator
 from ringsum.integrations.lightning import RingsumStrategy
+from ringsum.torch import backend
 from ringsum.torch.errors import Unsupported
 
 
@@ -145,6 +147,19 @@ def accelerate_keeps_the_place_of_batches_that_are_read_without_gradients():
                 assert reading is torch.no_grad or len([*loader]) == 4
             rest = len([*reading()(lambda source: (yield from source))(loader)])
         assert rest == 3
+
+
+def accelerates_group_adds_no_variable_once_it_has_threads():
+    join, before = backend.join, set()
+
+    def noting(*arguments, **keywords):
+        before.update(os.environ)
+        return join(*arguments, **keywords)
+
+    backend.join = noting
+    del os.environ["MASTER_ADDR"]
+    group.start_for_accelerate()
+    assert {*os.environ} == before
 
 
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():

@@ -65,6 +65,16 @@ class Counting(data.Sampler):
 
 
 class Unrepeatable(Counting):
+    def __init__(self):
+        super().__init__()
+        self.order = [*range(COUNT)]
+
+    def __iter__(self):
+        self.dice.shuffle(self.order)
+        return iter(self.order)
+
+
+class ByTheModulesGenerator(Counting):
     def __iter__(self):
         self.passes += 1
         return iter(_hidden.sample(range(COUNT), COUNT))
@@ -128,6 +138,7 @@ def loader(part=slice(None)):
         "persistent": seeded | {"num_workers": 1, "persistent_workers": True},
         "subset": {"sampler": data.SubsetRandomSampler(range(COUNT))},
         "counting": {"sampler": Counting()},
+        "module's generator": {"sampler": ByTheModulesGenerator()},
         "unrepeatable": {"sampler": Unrepeatable()},
     }
     return data.DataLoader(TRAINING, BATCH, **settings[options.data])

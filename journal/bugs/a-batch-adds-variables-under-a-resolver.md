@@ -1,6 +1,6 @@
 # A batch adds variables under another thread's `getenv`
 
-**Fixed** for `Job`. The integrations still add theirs, once.
+**Fixed** for `Job`, and for an integration that makes the process group: it now sets its variables first. If the script has made a group on ringsum's backend, they are still added under that group's threads, once. `test_accelerate_adds_no_variable_under_the_threads_of_a_scripts_own_group` is expected to fail.
 
 **Found by.** A reading of the code. With three native threads that resolved names without pause, 66 of 569 short jobs then died.
 

@@ -1,11 +1,16 @@
 # A kill in an epoch's evaluation skips it
 
-**Open.** A comparison with an unbroken run on stock DDP found it.
+**Partly fixed.** A comparison with an unbroken run on stock DDP found it.
 
 **How it shows.** Trainer or Lightning saves by steps, and one save falls on an epoch's last step. After a kill before the next save, that epoch's evaluation and its end are not run again. Stock DDP does the same after that kill.
 
 **Cause.** The framework saves before the epoch's end, and its own resume begins at the next epoch.
 
-**Attempt.** Inside an epoch, Lightning now runs the validation that was due. An epoch's end was left: its hooks would find empty the lists that the epoch's steps fill, and one that stacks such a list would fail every restart.
+**Fix.** The checkpoint records that an evaluation is owed. Trainer's resume makes it before any step, and obeys an early stop. Lightning's makes the validation and the epoch's end.
+Putting Trainer's save off until after the evaluation was weighed. An evaluation that crashes would then cost a checkpoint that DDP keeps.
 
-**Test.** `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation`, expected to fail.
+**Left.** A Lightning script with its own `on_train_epoch_end`, or that monitors a mean over the training steps; Lightning 2.4; and Trainer's `on_epoch_end` callbacks. Such a hook would find empty the lists that the epoch's steps fill, and one that stacks such a list would fail every restart.
+
+**Cost.** None in a step.
+
+**Test.** `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` and `test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short`. The case `AnEpochsOwnEndAfterItsLastBatch` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail.

@@ -54,6 +54,18 @@ for each in psutil.Process().net_connections():
         print(each.laddr.ip, flush=True)
 os._exit(0)
 """
+AWAITS_A_SECOND_RANK = """
+import os, psutil, threading
+from ringsum.torch import backend
+os.environ.update(RINGSUM_SECRET="s" * 16, RANK="0", WORLD_SIZE="2")
+os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="29500")
+(starting := threading.Thread(target=backend.init)).start()
+found = []
+while starting.is_alive() and not found:
+    found = [x.laddr.ip for x in psutil.Process().net_connections() if x.status == "LISTEN"]
+print(*found, sep="\\n", end="", flush=True)
+os._exit(0)
+"""
 IS_CALLED = f"""
 import os, ringsum, torch.distributed as dist
 from ringsum.torch import backend
@@ -137,6 +149,13 @@ def test_a_group_on_several_machines_that_lacks_its_secret_is_told_so_at_once(li
 @is_open("an-integration-opens-a-store-to-strangers")
 def test_the_integrations_store_admits_no_stranger_on_several_machines(lines_of):
     assert lines_of(IS_CALLED) == ["0"]
+
+
+@needs_root
+@is_open("an-integration-opens-a-store-to-strangers")
+def test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback(lines_of):
+    given(addresses := lines_of(AWAITS_A_SECOND_RANK), "the store listens")
+    assert [each for each in addresses if not ip_address(each).is_loopback] == []
 
 
 @pytest.mark.parametrize(("here", "is_confined"), [("4", True), ("2", False)])

@@ -71,6 +71,13 @@ def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path, request
     run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
 
 
+@is_open("a-batch-adds-variables-under-a-resolver")
+def test_accelerate_adds_no_variable_under_the_threads_of_a_scripts_own_group(tmp_path):
+    case = "accelerates_group_adds_no_variable_once_it_has_threads"
+    command = [str(HERE / "scripts/rarer_uses.py"), case]
+    run(None, tmp_path, workers=2, command=command, more={"has_own_group": True}).succeeded()
+
+
 def test_lightning_averages_the_weights_of_a_model_with_batch_norm_as_under_ddp(tmp_path):
     command = [str(HERE / "scripts/rarer_uses.py"), "lightning_averages_weights"]
     stock = run(None, tmp_path / "stock", workers=2, command=command, stock=True).succeeded()

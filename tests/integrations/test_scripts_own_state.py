@@ -30,6 +30,7 @@ def failing(case, reason):
         "AStopByMaxSteps",
         "APlateauSchedulerAtAnEpochsEnd",
         "APlateauSchedulerAfterAnEpochsLastBatch",
+        "APlateauSchedulerAfterAValidation",
         "AnEarlyStopByTheTrainingsMean",
         failing("AnEpochsOwnEndAfterItsLastBatch", "that hook may need what the steps gathered"),
         failing("ListedBatchesBesideOtherState", "set_epoch might wipe a place that it has loaded"),
@@ -38,6 +39,8 @@ def failing(case, reason):
     ],
 )
 def test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did(case, tmp_path):
+    if "After" in case and version("lightning").startswith("2.4."):
+        pytest.skip("this release resumes at an epoch's end by other rules")
     command = [str(HERE / "scripts/lightning_resumes.py"), case]
     run(None, tmp_path, workers=2, command=command).succeeded()
 

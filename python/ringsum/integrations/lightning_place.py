@@ -120,6 +120,8 @@ class Place:
             # Lightning then throws its first pass away, which uses up a sampler's loaded place.
             is_complete = progress["current"]["completed"] == progress["current"]["processed"]
             self._ends_an_epoch = is_complete and epochs["started"] > epochs["processed"]
+            if self._ends_an_epoch and not saved.get("metrics_are_final"):
+                self._metrics = None
         elif self._loaded or not self._is_optional:
             self._is_resuming, self._batches = True, batches
             self._unchecked = Mark(batches, seed=old.seed if old else None)
@@ -137,6 +139,7 @@ class Place:
         epoch: dict[str, Any] = {"length": self._last_length, "is_cut_short": self._is_cut_short}
         epoch |= {"turn": self._turn(), "accumulation": self._trainer.accumulate_grad_batches}
         epoch["plateau_steps"] = self._plateau_steps.state_dict()
+        epoch["metrics_are_final"] = not ends.watches_a_training_mean(self._trainer)
         epoch["owes_validation"] = self._can_end_after_a_resume()
         return {"marks": marks.gathered(own), "metrics": metrics} | epoch
 
@@ -156,6 +159,7 @@ class Place:
         self._plateau_steps.catch_up()
         if self._ends_an_epoch:
             self._loaded = []  # A save at that end has what its hooks have changed.
+            self._trainer.callback_metrics.update(self._metrics or {})
         if self._is_resuming and self._loop.epoch_progress.current.processed < self._next_epoch:
             self._validate_if_due()
         elif self._is_resuming:
@@ -281,10 +285,10 @@ class Place:
         type(self._loop).advance(self._loop)
         is_stopping = trainer.should_stop or 0 <= trainer.max_steps <= trainer.global_step
         self._is_cut_short = is_stopping and not steps._num_ready_batches_reached()
-        if steps._num_ready_batches_reached():
-            self._plateau_steps.expect()
         watched = {each.monitor for each in trainer.lr_scheduler_configs if each.reduce_on_plateau}
         is_first_end = self._has_trained or self._ends_an_epoch
+        if is_first_end and steps._num_ready_batches_reached():
+            self._plateau_steps.expect()
         if is_first_end and watched <= trainer._logger_connector._callback_metrics.keys():
             # Lightning would not step those schedulers, and 2.4 would step the others twice.
             self._loop._restarting &= self._is_wanted is False

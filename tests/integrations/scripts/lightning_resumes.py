@@ -248,6 +248,10 @@ class APlateauSchedulerAtAnEpochsEnd(APlateauScheduler):
     saving = ()
 
 
+class APlateauSchedulerAfterAValidation(APlateauScheduler):
+    saving = AT_VALIDATIONS
+
+
 class APlateauSchedulerAfterAnEpochsLastBatch(APlateauScheduler):
     saving = (("every_n_train_steps", 2),)
     on_train_epoch_start = lightning.LightningModule.on_train_epoch_start

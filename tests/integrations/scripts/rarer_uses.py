@@ -157,6 +157,8 @@ def accelerates_group_adds_no_variable_once_it_has_threads():
         return join(*arguments, **keywords)
 
     backend.join = noting
+    if trial.options.more.get("has_own_group"):
+        torch.distributed.init_process_group("ringsum")
     del os.environ["MASTER_ADDR"]
     group.start_for_accelerate()
     assert {*os.environ} == before

@@ -28,12 +28,19 @@ def failing(case, reason):
         "APlateauScheduler",
         "AStopInsideAnEpoch",
         "AStopByMaxSteps",
-        failing("APlateauSchedulerAtAnEpochsEnd", "Lightning saves before that scheduler's step"),
+        "APlateauSchedulerAtAnEpochsEnd",
+        "APlateauSchedulerAfterAnEpochsLastBatch",
+        "APlateauSchedulerAfterAValidation",
+        "AnEarlyStopByTheTrainingsMean",
+        failing("AnEpochsOwnEndAfterItsLastBatch", "that hook may need what the steps gathered"),
+        failing("ListedBatchesBesideOtherState", "set_epoch might wipe a place that it has loaded"),
         failing("AnOrderThatIsFixedBeforeTheFit", "nothing shows that the script has told it"),
         failing("AStopBeforeAnEpochsOwnEnd", "the script's own end of that epoch has been run"),
     ],
 )
 def test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did(case, tmp_path):
+    if "After" in case and version("lightning").startswith("2.4."):
+        pytest.skip("this release resumes at an epoch's end by other rules")
     command = [str(HERE / "scripts/lightning_resumes.py"), case]
     run(None, tmp_path, workers=2, command=command).succeeded()
 

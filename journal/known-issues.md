@@ -35,14 +35,14 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an old jobs schedule overruns after the upgrade](bugs/an-old-jobs-schedule-overran.md) | A job of 0.1.0 whose faults added steps overruns its schedule | wrong | new | **partly**: It is refused: `test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows`. Left: a checkpoint from a warm-up only warns; xfail `test_a_schedule_that_would_overrun_is_refused_in_its_warm_up_too` |
 | [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`, `test_no_item_counts_that_sigterm_has_cut_short_in_the_worker`. Left: an item of a loader's decoder that sets its own action for SIGTERM; xfail `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` |
 | [a frameworks resume at another size](bugs/a-frameworks-resume-at-another-size.md) | A framework's resume inside an epoch, on another number of workers, repeats and misses samples | wrong | known | **partly**: `test_a_shuffled_epoch_ends_whole_on_fewer_workers`. Left: streams, a script's own samplers, and Trainer (xfail: that test's case `transformers`) |
-| [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **open**: It now warns. No fix was built; xfail `test_a_resume_finds_an_order_that_a_modules_own_generator_drew` |
-| [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **open**: No fix was built; xfail `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` |
+| [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **partly**: `test_a_resume_finds_an_order_that_a_modules_own_generator_drew`. Left, with a warning: a list that is shuffled in place, and a helper function's generator; xfail `test_a_resume_finds_an_order_that_each_pass_shuffles_in_place` |
+| [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **partly**: `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation`, `test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short`. Left: Trainer's `on_epoch_end`, and Lightning in 2.4, with the script's own `on_train_epoch_end`, or with a monitored mean of the training; xfail `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AnEpochsOwnEndAfterItsLastBatch` |
 | [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | Lightning 2.4 resumed otherwise than an unbroken run | wrong | new | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, under `make oldest-frameworks`. Left: 2.4 runs a resumed epoch's `on_train_epoch_start` again, so the case `lightning stream saving` is expected to fail there. So is `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch`, since a save in a resume's `on_train_start` seems to be from between two epochs |
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **partly**: `test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum`. Left: a true 2.7 reads as 17, where it read 1,000, and one far above 10 reads too low; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; xfail `test_the_first_copy_fills_a_shared_tensor_that_differs` |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
 | [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
-| [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `APlateauScheduler`. Left: A checkpoint from an epoch's end comes before that scheduler's step, which is then lost, as under DDP. The case `APlateauSchedulerAtAnEpochsEnd` is expected to fail |
+| [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, the cases that begin with `APlateauScheduler`. Left: a subclass of that scheduler, a monitored mean of the training, and an epoch's end that a resume skips. The case `AnEpochsOwnEndAfterItsLastBatch` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
 | [accelerate resume restarts a zipped loader](bugs/accelerates-resume-restarts-a-zipped-loader.md) | Accelerate's resume restarts a second loader that is zipped with the first | wrong | new | **open**: It now warns, and zipping both loaders' `epochs()` is exact; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_zipped_loader` |
 | [accelerate resume loses a prefetched batch](bugs/accelerates-resume-loses-a-prefetched-batch.md) | Accelerate's resume loses the batch that a script's prefetcher holds | wrong | new | **open**: No fix was built; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_prefetcher` |
@@ -53,19 +53,18 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a lockstep restart founds the next job](bugs/a-lockstep-restart-founds-the-next-job.md) | A worker that is restarted alone between two lockstep jobs sums its first with the others' second | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: two commands of a shell, outside `ringsum run`; xfail `test_a_restarted_shell_does_not_found_its_second_lockstep_job` |
 | [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`, `test_long_turns_get_none_of_each_others_error_in_a_jobs_second_hundred_steps`. Left: a job's first 100 steps, and its first fall, which nothing foretells; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
 | buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a job's first 100 steps and its first fall. Runs of 1,000 steps lost 0.4 to 0.6% before early falls counted; xfail `test_the_first_of_long_turns_leaves_the_second_no_error` |
-| [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns, and has no test |
+| [lightning resume misses a sampler that lists in set epoch](bugs/lightnings-resume-did-not-repeat-set-epoch.md) | Lightning's resume did not repeat the script's `set_epoch` | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `BatchesThatSetEpochLists`. Left: by default, a script that has a hook which saves state; it warns. The case `ListedBatchesBesideOtherState` is expected to fail |
 | [different commands still mix](bugs/different-commands-still-mix.md) | A restart enters a shell's second job if the script spawns, changes its folder or is run twice | wrong | new | **partly**: `test_a_restart_is_kept_from_the_second_job_however_the_script_is_written`. Left: a script that moves to a new folder before it imports ringsum; no test |
 | [a second command enters the first job](bugs/a-second-command-enters-the-first-job.md) | With no fault, a shell's second command sums in the job that its first has left | wrong | new | **partly**: `test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left`. Left: outside `ringsum run`, a first command that never closes its ring; xfail `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` |
 | [abstainers run the steps away](bugs/steps-with-no-member-run-away.md) | Under a short `straggler_wait`, abstainers have the only worker with a gradient skipped in every step | wrong | new | **partly**: `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. Left: the three steps after an abstainer's last gradient, in which a hung script is promised to be skipped; xfail `test_abstainers_make_no_step_while_the_only_gradient_is_late` |
 | [accelerate a lengthened stage is skipped](bugs/accelerate-skips-a-lengthened-stage.md) | Accelerate skips a last stage that is lengthened to the first one's epochs | wrong | caused by a fix | **open**: It now warns. The fix stays, since the old bug was worse; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_stage_that_is_lengthened_to_the_firsts` |
-| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`. Left: a loader's process that dies before its worker has the signal; no test |
 | [a short step in pairs](bugs/a-short-step-in-pairs.md) | A short step miscounts its batches if a pass takes several, or after Ctrl-C in a run's first step | wrong | caused by a fix | **partly**: `test_passes_of_several_batches_count_each_real_one_alike`, `test_a_runs_first_step_may_be_short_and_interrupted_in_its_last_pass`. Left: passes of unequal sizes in a script that reads ahead; xfail: the first test's last case |
 | [a rerun lacks a ranks part](bugs/a-rerun-lacks-a-ranks-part.md) | A job succeeds without what a lost rank was to write after its `Job` | wrong | new | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left, aloud: a rank other than 0 that is lost for good in its `Job` or as that ends, without which the documents promise success; xfail `test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job` |
 | [spawned stages mix](bugs/spawned-stages-mix.md) | Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second | wrong | new | **open**: By reading, the simple fix would refuse a pool of processes; xfail `test_a_spawned_ranks_restart_does_not_found_its_second_lockstep_job` |
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **partly**: Undone for evaluations, `test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields`. Left: one shard of a training stream, as in 0.2.0; xfail: that test's case `training` |
 | [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
-| [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: on several machines, strangers can reach the store through which Gloo's and NCCL's groups meet; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines` |
+| [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
 | [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
@@ -77,12 +76,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker, which would otherwise never count again; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, `test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind` |
 | [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **partly**: `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. Left: a round that has no gradient itself, as in a `Job`'s evaluation; xfail `test_a_small_ring_skips_a_hung_script_in_its_second_empty_step` |
 | [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: By reading, each of three designs breaks a documented script or another promise, and none was built; xfail `a_script_that_hangs_in_the_step_after_a_load_is_skipped` |
-| [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **open**: Not tried; no test |
 | [a drain in a resume](bugs/a-drain-in-a-resume.md) | A drain while a job reads its checkpoint can leave the rest without a quorum, and waiting | hang | new | **partly**: `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait` |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **partly**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. Left: an absence of over half of `leave()`'s timeout, or one that needs a copy; `leave()` then returns `False`; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
 | [K43](bugs/a-deadly-batch-is-never-dropped.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **partly**: `test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone`. Left: an evaluation's `Stream`, and a job's only worker; xfail `test_a_batch_that_kills_the_workers_that_score_a_stream_is_dropped`, `test_a_batch_that_kills_a_jobs_only_worker_is_dropped` |
-| [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`. Left: the integrations add some once, after `join`; no test |
+| [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`, and `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerates_group_adds_no_variable_once_it_has_threads`. Left: an integration adds some once under a group that the script has made; xfail `test_accelerate_adds_no_variable_under_the_threads_of_a_scripts_own_group` |
 | [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
 | [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; xfail `test_a_finished_job_runs_again_with_a_new_command_on_some_ranks` |
@@ -165,6 +163,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
+| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`, `test_ranks_that_stop_together_save_their_last_whole_update` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **fixed**: `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none`, `test_an_optimizer_that_lost_one_workers_pass_skips_alone` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them`, `bursts_too_large_for_8_bits_spoil_no_step_between_them`, `test_under_join_huge_bursts_spoil_no_step_between_them`. A burst of over 16 steps is K10 |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **fixed**: `a_middling_rise_among_uneven_steps_spoils_no_later_step`. A larger one is followed by one noisy flush, as any mild spike is |
@@ -330,6 +329,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
 | [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
 | [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
+| [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **fixed**: `test_a_fault_in_one_ranks_loader_ends_all_ranks` |
 | [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **fixed**: `test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool` |
 | [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **fixed**: `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, `test_a_spare_replaces_a_host_whose_restart_hangs_before_it_joins` |
 | [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **fixed**: `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
@@ -486,6 +486,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a refused step was summed by buckets](bugs/a-refused-step-was-summed-by-buckets.md) | The hook's resume differs in the last bits if its first step is refused and mended | promise | caused by a fix | **fixed**: `test_a_resume_is_exact_though_the_hooks_first_step_is_refused` |
 | [an unfinished checkpoint stays](removal-by-record.md#two-promises-of-020-that-stay-narrower) | After all die in a save, the next launch names the unfinished checkpoint, where 0.2.0 removed it | promise | caused by a fix | **impossible**: It cannot be told from a confirmed save beside a restored log |
 | [a full disk ends a resume at once](bugs/a-full-disk-ends-a-resume.md) | A disk that is full for a moment ends a resume | promise | new | **fixed**: `test_a_resume_outlasts_a_full_disk` |
+| [sigterm before a validation saves nothing](bugs/sigterm-before-a-validation-saves-nothing.md) | Under Lightning, SIGTERM to a rank and its persistent loaders just before a validation saves nothing | promise | new | **fixed**: `test_ranks_that_stop_together_save_their_last_whole_update`, case `SIGTERM` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |

@@ -10,6 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
+from ringsum.core.errors import Error
+
 _SHARED_MEMORY = Path("/dev/shm")
 _LEAST_SHARED_BYTES = 1 << 30
 """A container's is 64 MB by default."""
@@ -37,6 +39,13 @@ def create() -> tuple[Path, IO[bytes]]:
     claim.flush()
     draft.rename(folder / _CLAIM)
     return folder, claim
+
+
+def restore(folder: Path) -> None:
+    """Makes it again if it has gone, as when logind empties /dev/shm at a logout."""
+    folder.mkdir(0o700, exist_ok=True)
+    if folder.lstat().st_uid != os.geteuid() and folder.parent == _SHARED_MEMORY:
+        raise Error(f"the launcher's folder {folder} was removed, and another user has its name")
 
 
 def folders() -> Iterator[Path]:

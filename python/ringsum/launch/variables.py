@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ringsum.core.reporting import REPORTS, WORKER
-from ringsum.launch import replica
+from ringsum.launch import replica, scratch
 
 OF_A_PLACE = ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS", "RINGSUM_REPLICA")
 
@@ -38,6 +38,7 @@ class Layout(NamedTuple):
 
     def shared(self, folder: Path, hosts: int) -> dict[str, str]:
         """For all workers of a host. `folder` is the launcher's own."""
+        scratch.restore(folder)
         (folder / "state").mkdir(exist_ok=True)
         processes = self.workers * (self.processes or 1)
         defaults = {

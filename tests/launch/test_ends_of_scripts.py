@@ -213,3 +213,10 @@ def test_with_no_restarts_no_host_runs_the_script_again_for_a_lost_exporter(flee
     fleet.wait(60)
     assert (fleet.roster.generation, fleet.training) == (0, [])
     assert fleet.result() == 1
+
+
+def test_a_failure_blames_no_empty_seat(fleet):
+    for host in fleet.start("ab"):
+        host.workers[0].exit(70)
+        fleet.wait(30)
+    assert any("lost a worker on b," in line for line in fleet.listing())

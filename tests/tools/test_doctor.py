@@ -49,6 +49,13 @@ def test_all_of_a_hosts_workers_share_its_memory_and_its_room(tmp_path: Path) ->
     assert found["memory"] == found["residual"] == "failed"
 
 
+@pytest.mark.parametrize("group", ["replica", "job"])
+def test_all_of_a_hosts_replicas_are_counted(group: str) -> None:
+    layout = "-n2", "--processes=2", f"--group={group}"
+    done = command("run", *layout, "--", *DOCTOR, "--values=1e6", "--processes=2")
+    assert "for this host's 2 workers" in " ".join(done.stdout.split())
+
+
 def test_the_machine_is_checked_even_without_a_coordinator() -> None:
     done = command("doctor", "--values=1e6")
     assert done.returncode == 0

@@ -550,10 +550,11 @@ class _Decision:
     def _culprits(self, reports: list[Report]) -> Set[int]:
         """Workers also fail when they have waited too long for one that hangs in its start."""
         failed = {at for at, report in enumerate(reports) if report.failure not in (0, LOST)}
-        absent = {at for at, report in enumerate(reports) if not report.has_joined}
+        taken = {at for at, seat in enumerate(self.roster.seats) if seat.agent}
+        absent = {at for at in taken if not reports[at].has_joined}
         if failed and not failed & absent and 0 < len(absent) <= len(reports) / 2:
             return absent
-        return failed or self.sight.lost()
+        return failed or taken & self.sight.lost()
 
     def _stop(self, causes: Set[Cause], why: str) -> None:
         """A requeue would put a drained host back to work."""

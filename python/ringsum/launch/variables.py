@@ -11,6 +11,8 @@ from ringsum.core.reporting import REPORTS, WORKER
 from ringsum.launch import replica, scratch
 
 OF_A_PLACE = ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS", "RINGSUM_REPLICA")
+PER_HOST = "_RINGSUM_PER_HOST"
+"""A host's workers. In a replica, LOCAL_WORLD_SIZE counts only its own processes."""
 
 
 class Group(str, Enum):
@@ -52,6 +54,7 @@ class Layout(NamedTuple):
             **{key: os.environ.get(key, value) for key, value in defaults.items()},
             **({} if self.is_one_group else {"RINGSUM_WORKERS": str(hosts * self.workers)}),
             REPORTS: str(folder),
+            PER_HOST: str(self.workers),
             "WORLD_SIZE": str(hosts * local),
             "LOCAL_WORLD_SIZE": str(local),
         }

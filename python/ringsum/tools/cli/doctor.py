@@ -8,6 +8,7 @@ from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
+from ringsum.launch.variables import PER_HOST
 from ringsum.tools.cli import options
 from ringsum.tools.doctor import Grade
 
@@ -52,6 +53,7 @@ def doctor(
     count = None if values is None else int(values)
     local = os.environ.get("LOCAL_WORLD_SIZE", "")
     per_host = max(1, int(local) // (processes or 1)) if local.isdigit() else 1
+    per_host = int(os.environ.get(PER_HOST, per_host))
     checks = [
         *network.checks(observer, count),
         machine.retransmission(),

@@ -128,8 +128,10 @@ class Accelerator(accelerate.Accelerator):
             order["shuffle"] = isinstance(data_loader.sampler, RandomSampler)
             batches = BalancedBatches(data_loader, self._lengths, data_loader.batch_size, **order)
             prepared = on_device(self, rebatched(data_loader, batches))
-        self._loaders.append(epochs.extended(prepared, self._trained, early))
-        return self._loaders[-1]
+        self._loaders.append(loader := epochs.extended(prepared, self._trained, early))
+        if is_balanced or (self.use_seedable_sampler and self.dataloader_config.data_seed is None):
+            loader.passes.generators.keep_always("initial_seed")  # It is torch.initial_seed().
+        return loader
 
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
         """Inside `epochs()`, `load_state` has already put the loader where it was."""

@@ -35,6 +35,8 @@ class BalancedBatches:
             lengths=0,
             **order,
         )
+        self.initial_seed = self._deal.seed
+        """Named as in Accelerate's own sampler. A resume under Accelerate puts it back."""
         self.batch_size, self._count = size, len(self._turns())
 
     @property
@@ -55,7 +57,8 @@ class BalancedBatches:
             yield partition.balance(padded, self._lengths, workers)[self._rank].tolist()
 
     def _turns(self) -> list[partition.Indices]:
-        return partition.into_steps(self._deal, partition.order_of(self._deal), self._lengths)
+        deal = replace(self._deal, seed=self.initial_seed)
+        return partition.into_steps(deal, partition.order_of(deal), self._lengths)
 
 
 def rebatched(

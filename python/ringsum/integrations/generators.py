@@ -87,6 +87,11 @@ class Generators:
         self._used |= {name for name, each in _global_state().items() if each != shared[name]}
         before.update(own | {name: shared[name] for name in self._used})
 
+    def keep_always(self, attribute: str) -> None:
+        """For a number that each launch makes anew, and that is therefore no setting."""
+        counts = self._first_counts.items()
+        self._first_counts = {name: each for name, each in counts if f" {attribute} " not in name}
+
     def to_keep(self, state: State) -> State:
         """A number that has never changed is a setting, which the next launch may change."""
         return {name: each for name, each in state.items() if each != self._first_counts.get(name)}

@@ -36,6 +36,8 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         super().__init__(**settings)
         self._lengths, self._resumes_in_epoch = lengths, resume_in_epoch
         self._place: Place | None = None
+        self._sums = self._most_sums = 0
+        """Of this batch so far, and of any batch. A GAN makes one for each optimizer."""
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -48,6 +50,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         lightning_signals.answer_between_steps(trainer)
         if trainer.state.fn == "fit":
             self.ringsum.close()  # Each fit has a new DDP.
+            self._most_sums = 0
             # Weight averaging ends with an epoch that only clips and applies the last gradient.
             self.ringsum.updates.has_backward = lambda: not trainer.fit_loop._skip_backward
             found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
@@ -78,6 +81,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def on_train_batch_start(self, *_: Any, **__: Any) -> None:
         assert self._place is not None
+        self._sums = 0
         saves_epochs = any(each.every_n_epochs for each in self._savers())
         self._place.note_batch(needs_the_end=saves_epochs and self.ringsum.compresses)
 
@@ -129,15 +133,24 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             raise
 
     def _saves_after_next(self) -> bool:
-        """Or may, if a metric has improved."""
+        """Or may, if a metric has improved. It is asked once in each sum."""
+        self._sums += 1
+        self._most_sums = max(self._most_sums, self._sums)
+        is_manual = not self.lightning_module.automatic_optimization
+        may_sum_again = is_manual and self._sums < self._most_sums
+        return self._saves_after(1) or (may_sum_again and self._saves_after(0))
+
+    def _saves_after(self, ahead: int) -> bool:
+        """The next sum, if its step begins so many batches after this one."""
         trainer = self.lightning_module.trainer
         assert self._place is not None
         loop = trainer.fit_loop.epoch_loop
         length = min(trainer.num_training_batches, self._place.stream_length)
-        is_last = loop.batch_idx + 1 >= length
-        epoch, before = trainer.current_epoch + is_last, 0 if is_last else loop.batch_idx + 1
+        is_last = loop.batch_idx + ahead >= length
+        epoch, before = trainer.current_epoch + is_last, 0 if is_last else loop.batch_idx + ahead
         in_step = min(trainer.accumulate_grad_batches, length - before)
-        counted = loop.total_batch_idx + 1 if trainer.check_val_every_n_epoch is None else before
+        is_by_batches = trainer.check_val_every_n_epoch is None
+        counted = loop.total_batch_idx + ahead if is_by_batches else before
         validates = (counted + in_step) % (trainer.val_check_batch or math.inf) < in_step
         is_occasion = (trainer.enable_validation and validates) or before + in_step == length
         is_occasion |= trainer.global_step + 2 == trainer.max_steps

@@ -155,6 +155,8 @@ class Place:
         )
         for index, data in enumerate(self._followed()[: len(self._loaded)]):
             self._loaded[index] = self._take_up(data, self._loaded[index])
+        if self._loop.restarting and self._is_wanted is not False:
+            self._take_up_the_accumulation()
         self._keep_the_sample()
         self._plateau_steps.catch_up()
         if self._ends_an_epoch:
@@ -230,6 +232,12 @@ class Place:
         ):
             return int(self._trainer.world_size * (loaders[0].batch_size or 0))
         return 0
+
+    def _take_up_the_accumulation(self) -> None:
+        """Its schedule sets it as an epoch starts, and a resumed epoch has started already."""
+        for each in self._trainer.callbacks:
+            if isinstance(each, pl.callbacks.GradientAccumulationScheduler):
+                each.on_train_epoch_start(self._trainer, self._trainer.lightning_module)
 
     def _keep_the_sample(self) -> None:
         """With other workers or another batch size, it is in another batch of the epoch."""

@@ -8,7 +8,7 @@
 
 **Fix.** Under manual optimization it also asks during the last batch, until that has made as many sums as any batch of this fit. Asking in every sum would also flush the first step after the checkpoint, which a resume does not. If the last batch makes more sums than any before it, its checkpoint is still inexact, and a resume warns.
 
-**Cost.** One more flush for each further sum of a batch that a checkpoint follows. Other sums are only counted, which was not timed.
+**Cost.** As before, the first of those flushes writes off, aloud, the residual of the network that its sum does not use. One more flush for each further sum of a batch that a checkpoint follows. Other sums are only counted, which was not timed.
 
 **Test.** `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_two_sums_in_a_batch`.
 

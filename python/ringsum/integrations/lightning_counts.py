@@ -53,5 +53,7 @@ def spare_repeats(loop: Mapping[str, Any], epoch_loop: Any) -> None:
             epoch_loop.val_loop._restarting = False
         elif has_validated and not training["is_last_batch"]:
             epoch_loop._restarting = False
+        if epoch_loop._num_ready_batches_reached() and not epoch_loop._should_check_val_fx(fetcher):
+            epoch_loop._restarting = False  # Or it trains a batch in that validation's place.
 
     epoch_loop.on_run_start = begin

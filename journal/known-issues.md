@@ -64,6 +64,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **partly**: Undone for evaluations, `test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields`. Left: one shard of a training stream, as in 0.2.0; xfail: that test's case `training` |
 | [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left: the resume after code 75, if it has fewer hosts; xfail `test_an_ended_job_is_not_resumed_with_another_world_size` |
+| [a load unties the best state from its optimizer](bugs/a-load-unties-the-best-state-from-its-optimizer.md) | A load untied a script's best state from its optimizer | wrong | new | **partly**: `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`. Left: an object whose own load copies its tensors; xfail `test_an_object_that_copies_what_it_loads_is_still_tied` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -89,6 +90,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
+| [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch failed every resume from an epoch's last step | crash | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, the cases that begin with `accelerate_with_a_look`. Left: a look through the same wrapper as the training; xfail: case `accelerate_with_one_wrapper_for_a_look_and_the_training` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -105,6 +107,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; xfail `test_a_leaver_returns_by_another_command` |
 | [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
+| [a gans epoch checkpoint followed no flush](bugs/a-gans-epoch-checkpoint-followed-no-flush.md) | Under Lightning, a GAN's checkpoint at an epoch's end followed no flush | promise | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_two_sums_in_a_batch`. Left: a last batch with more sums than any before it; xfail: case `lightning_with_a_second_sum_in_the_last_batch_alone` |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
@@ -164,6 +167,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
 | [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
+| [a pass with one parameter was taken for discarded](bugs/a-pass-with-one-parameter-was-taken-for-discarded.md) | A pass that used one parameter was taken for discarded | loss | new | **fixed**: `test_a_pass_with_one_parameter_is_discarded_only_if_it_is_cleared` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`, `test_ranks_that_stop_together_save_their_last_whole_update` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **fixed**: `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none`, `test_an_optimizer_that_lost_one_workers_pass_skips_alone` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them`, `bursts_too_large_for_8_bits_spoil_no_step_between_them`, `test_under_join_huge_bursts_spoil_no_step_between_them`. A burst of over 16 steps is K10 |
@@ -324,6 +328,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a drill passes undeclared patience](bugs/a-drill-passes-undeclared-patience.md) | The drill passes a script whose counter for early stopping is not declared | wrong | new | **fixed**: `test_an_undeclared_counter_that_only_stops_the_job_is_found` |
 | [shard order rewinds at every restart](bugs/shard-order-rewound-at-every-restart.md) | One launch that accepts `shard-order` repeats its half-read shards at each restart | wrong | new | **fixed**: `test_an_accept_that_stays_set_starts_shards_again_only_if_their_order_is_new` |
 | [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **fixed**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions` |
+| [an unseeded resume reshuffled under accelerate](bugs/an-unseeded-resume-reshuffled-under-accelerate.md) | Under Accelerate, a resume with no seed reshuffled an epoch of `lengths=` or `use_seedable_sampler` | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, the cases that end in `no_seed` |
+| [a resumed epoch forgot its scheduled accumulation](bugs/a-resumed-epoch-forgot-its-scheduled-accumulation.md) | Lightning's resumed epoch forgot the factor of `GradientAccumulationScheduler` | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_scheduled_accumulation` |
+| [old lightning trained an extra batch](bugs/old-lightning-trained-an-extra-batch.md) | Lightning 2.4 trained an extra batch after a resume from an epoch's last | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_scheduled_accumulation`, under `make oldest-frameworks` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |

@@ -14,7 +14,8 @@ from torch.optim import Optimizer
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.origins import FirstTensors, Origins, Whereabouts
+from ringsum.job.origins import FirstTensors, Origins
+from ringsum.job.ties import tie_again, ties_among
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import former_types, in_order, load_into, rooms_of, state_of
 from ringsum.torch.tensor_bytes import buffer_of
@@ -46,6 +47,7 @@ class State:
         self._told: Any = None
         self._tensor_homes: dict[Keys, Any] = {}
         self._ties: dict[Keys, Keys] = {}
+        self._shared: dict[Keys, Keys] = {}
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -61,7 +63,7 @@ class State:
 
     def whereabouts(self) -> Any:
         """As JSON."""
-        return Packer().encode(self._firsts.whereabouts())
+        return Packer().encode({**self._firsts.whereabouts(), "shared": ties_among(self._objects)})
 
     @contextmanager
     def as_told(self, whereabouts: Any) -> Iterator[None]:
@@ -97,8 +99,9 @@ class State:
         codes = json.loads(header)
         self._theirs = _decoded(codes[_ORIGINS])
         self._homes = {k: each.homes(self._theirs.get(k, {})) for k, each in self._origins.items()}
-        seen: Whereabouts = _decoded(codes.get(_WHEREABOUTS) or self.whereabouts())
+        seen = _decoded(codes.get(_WHEREABOUTS) or self.whereabouts())
         self._tensor_homes, self._ties = self._firsts.homes(seen), seen["ties"]
+        self._shared = seen.get("shared", {})
         homes = {(k, *at): home for k, each in self._homes.items() for at, home in each.items()}
         ours = {k: rooms_of(each) for k, each in self._objects.items() if k not in self._homes}
         return ours | {
@@ -128,6 +131,7 @@ class State:
                 keys = [*value] if type(value) is dict else []
                 load_into(each, value, self._homes.get(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
+        tie_again(self._objects, self._shared)
         for name, each in self._origins.items():
             if name in self._theirs:
                 each.adopt(self._theirs[name])

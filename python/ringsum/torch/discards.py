@@ -6,7 +6,7 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -91,11 +91,14 @@ class Discards:
         self._has_trained |= is_resumed
 
     @torch.compiler.disable
-    def note_gradient(self, parameter: Tensor | None) -> None:
-        """At a backward pass's first, any other `.grad` that is left is still the last step's."""
+    def note_gradient(self, parameter: Tensor | None, held: Collection[Tensor] = ()) -> None:
+        """At a backward pass's first, any other `.grad` that is left is still the last step's.
+
+        Those of `held` were seen to be uncleared before this pass added to any.
+        """
         if not self._filled:
             return
-        self._has_trained, cleared, carried = self._unapplied(parameter)
+        self._has_trained, cleared, carried = self._unapplied(parameter, held)
         self._filled = []
         self._carried |= carried
         if cleared and self._step:
@@ -144,7 +147,9 @@ class Discards:
                 ring.name,
             )
 
-    def _unapplied(self, fresh: Tensor | None) -> tuple[bool, set[Tensor], set[Tensor]]:
+    def _unapplied(
+        self, fresh: Tensor | None, held: Collection[Tensor] = ()
+    ) -> tuple[bool, set[Tensor], set[Tensor]]:
         """Whether training has begun, and what no optimizer has applied: cleared, and still held.
 
         The `.grad` of `fresh` is already the next pass's.
@@ -158,7 +163,8 @@ class Discards:
             unapplied = {*self._filled}.difference(parameters_of(*done))
             for optimizer in idle:
                 part = unapplied.intersection(parameters_of(optimizer))
-                if (others := part - {fresh}) and not has_gradient(others):
+                others = part - {fresh}
+                if others and part.isdisjoint(held) and not has_gradient(others):
                     cleared |= part & self._compressed.keys()
                 else:
                     carried |= part

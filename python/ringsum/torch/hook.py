@@ -181,8 +181,8 @@ class HookState:
     @torch.compiler.disable
     def _on_gradient(self, parameter: Tensor) -> None:
         """Only the first after a step matters."""
-        self._discards.note_gradient(parameter)
         self._accumulation.begin_pass()
+        self._discards.note_gradient(parameter, self._accumulation.earlier)
         self._gradient_hooks.collect(ignoring(tuple))
 
     def _add(self, bucket: GradBucket) -> Future[Tensor]:

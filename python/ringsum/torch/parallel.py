@@ -425,8 +425,8 @@ class DataParallel(nn.Module):
                 raise Unsupported(NO_COMPILED_AUTOGRAD)
             self._is_repeat = self._undelivered() is not None
             if not self._is_repeat:
-                self._discards.note_gradient(parameter)
                 self._accumulation.begin_pass()
+                self._discards.note_gradient(parameter, self._accumulation.earlier)
                 if self._updated or not self._accumulation.is_continued:
                     self._step_weight = None
             self._guard.objection = NOT_SUMMED if is_summing else NOT_SYNCHRONIZED

@@ -232,6 +232,7 @@ def _failpoint(scene: Scene, step: int) -> dict[str, str]:
 
 
 def _until_rolled_back(scene: Scene) -> None:
+    """A rollback just after a flush has no residual to drop, so it does not count."""
     scene.until_steps(15)
     scene.until(lambda: ("w0", Order.ROLL_BACK) in scene.obeyed, "a rollback")
 

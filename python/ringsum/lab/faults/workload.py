@@ -334,7 +334,7 @@ class Trainer:
             self.observe()
             self.model.apply(f"back to {self.model.kept['model']}")
             self.restore(self.model.kept)
-            if self.options.progress:
+            if self.options.progress and not outcome.flushed:
                 _tell_lab(Order.ROLL_BACK.value)
         if self.options.progress and self.name in outcome.members:
             _tell_lab(f"{number} {len(outcome.members)}")

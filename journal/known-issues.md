@@ -508,3 +508,4 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the labs rollback might not happen](bugs/the-labs-rollback-might-not-happen.md) | The lab's fault `rollback` ended without a rollback in about one run of 30 | lead/test | new | **fixed**: `test_a_cached_residual_does_not_outlive_a_rollback_or_its_files` |
 | [a forgery could change nothing](bugs/a-forgery-could-change-nothing.md) | A test of the checker forged a residual of zero, which changes nothing | lead/test | new | **fixed**: `test_a_doctored_record_is_caught` |
 | [a restart waits for a frozen worker](bugs/a-restart-waits-for-a-frozen-worker.md) | Timers took 3.9 s of a restart's 5 s, so its test could fail under load | lead/test | new | **fixed**: `test_a_restart_does_not_wait_for_the_last_words_of_a_frozen_worker` |
+| [the labs rollbacks might drop nothing](bugs/the-labs-rollbacks-might-drop-nothing.md) | All of a record's rollbacks could follow flushes, which left a test of the checker nothing to forge | lead/test | new | **fixed**: `test_a_doctored_record_of_flushes_and_rollbacks_is_caught` |

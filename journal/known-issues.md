@@ -494,6 +494,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an unfinished checkpoint stays](removal-by-record.md#two-promises-of-020-that-stay-narrower) | After all die in a save, the next launch names the unfinished checkpoint, where 0.2.0 removed it | promise | caused by a fix | **impossible**: It cannot be told from a confirmed save beside a restored log |
 | [a full disk ends a resume at once](bugs/a-full-disk-ends-a-resume.md) | A disk that is full for a moment ends a resume | promise | new | **fixed**: `test_a_resume_outlasts_a_full_disk` |
 | [sigterm before a validation saves nothing](bugs/sigterm-before-a-validation-saves-nothing.md) | Under Lightning, SIGTERM to a rank and its persistent loaders just before a validation saves nothing | promise | new | **fixed**: `test_ranks_that_stop_together_save_their_last_whole_update`, case `SIGTERM` |
+| [a failure blames an empty seat](bugs/a-failure-blames-an-empty-seat.md) | The agents blame an empty seat for a failure, and name no host | promise | new | **fixed**: `test_a_failure_blames_no_empty_seat` |
+| [the doctor counts one replica](bugs/the-doctor-counts-one-replica.md) | The doctor counts the memory of one replica, where a host has several | promise | new | **fixed**: `test_all_of_a_hosts_replicas_are_counted` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
@@ -509,3 +511,4 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a forgery could change nothing](bugs/a-forgery-could-change-nothing.md) | A test of the checker forged a residual of zero, which changes nothing | lead/test | new | **fixed**: `test_a_doctored_record_is_caught` |
 | [a restart waits for a frozen worker](bugs/a-restart-waits-for-a-frozen-worker.md) | Timers took 3.9 s of a restart's 5 s, so its test could fail under load | lead/test | new | **fixed**: `test_a_restart_does_not_wait_for_the_last_words_of_a_frozen_worker` |
 | [the labs rollbacks might drop nothing](bugs/the-labs-rollbacks-might-drop-nothing.md) | All of a record's rollbacks could follow flushes, which left a test of the checker nothing to forge | lead/test | new | **fixed**: `test_a_doctored_record_of_flushes_and_rollbacks_is_caught` |
+| [an expected failure could pass](bugs/an-expected-failure-could-pass.md) | An expected failure passed, and so failed CI, if a command took over 2 s to start | lead/test | new | **fixed**: `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` |

@@ -148,11 +148,19 @@ TRAINS = """
 import multiprocessing, os, pathlib, sys, tempfile, time, numpy, ringsum
 here, rank, (how, *folds) = pathlib.Path(__file__).parent, os.environ["RANK"], sys.argv[1:]
 
+def counts():
+    # A job that w2 leaves outlasts the start of w2's second command, however slow that is.
+    while how == "leaves" and not (here / "joining").exists():
+        yield 0
+    yield from range(10**6)
+
 def train(fold):
     if how == "moves":
         os.chdir(tempfile.mkdtemp(dir=here))
+    if (fold, rank) == (100, "2"):
+        (here / "joining").touch()
     ring = ringsum.join({"w": (1,)}, bits=32, stateless=True, lockstep=how == "lockstep")
-    for count in range(10**6):
+    for count in counts():
         step = ring.allreduce({"w": numpy.full(1, fold, "f")})
         assert step.sums["w"][0] == fold * len(step.members), "the jobs have mixed"
         if os.getenv("FAILS"):

@@ -324,6 +324,7 @@ def test_a_discarded_spike_leaves_no_trace_though_a_worker_freezes_with_its_resi
 
     crew = launch(Spiking)
     crew.reach(9)
+    crew.wait_until_frozen("w1")
     crew.signal("w1", SIGCONT)
     crew.wait_until_it_counts("w1")
     crew.release()

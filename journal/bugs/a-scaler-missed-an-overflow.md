@@ -10,9 +10,9 @@
 
 **Cost.** The second script now raises `BadInput`, as under the wrapper.
 
-**With several optimizers.** If one stepped after each pass and overflowed, another that accumulated was applied without the passes up to that one.
-After a refusal the workers now gather which optimizers had gradients. Each of those gets NaN after every later pass, until the script clears it, so its scaler skips it. The others go on.
-Leaving the NaNs in `.grad` would be simpler, but they would be sent, and an optimizer that is not yet in use would then have every step refused.
-That costs one collective for each overflow, and with a scaler and several optimizers a look at every parameter in each pass.
+**Still open.** If one optimizer steps after each pass and overflows, another that accumulates is applied without the passes up to that one. `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` is expected to fail.
 
-**Test.** `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none`, `test_an_optimizer_that_lost_one_workers_pass_skips_alone`, `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step` and `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow`.
+A fix gave that optimizer NaN after every later pass, until the script was seen to clear it. It was undone, since it [stopped some loops for good](an-overflow-stopped-training-for-good.md).
+The NaNs could instead stay in `.grad` until the next summed pass. But a worker whose own `no_sync()` pass had overflowed would take its NaNs for those, and decide otherwise than the rest.
+
+**Test.** `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step` and `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow`.

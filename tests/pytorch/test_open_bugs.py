@@ -90,3 +90,17 @@ def test_one_worker_may_drop_a_gradient_between_two_passes(job, wrap):
         return model.module.weight.grad
 
     assert torch.equal(*job.each(range(2), run))
+
+
+@is_open("a-scaler-missed-an-overflow", AssertionError)
+def test_one_optimizers_overflow_leaves_another_all_its_passes_or_none(wrap):
+    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
+    each_pass, both = optimizers = [torch.optim.SGD([p], 1) for p in module.parameters()]
+    model, before = wrap(module, optimizers, scaler=scaler), module.bias.item()
+    for value in torch.inf, 1.0:
+        scaler.scale(model(torch.tensor([value]))).backward()
+        for optimizer in (each_pass, both) if value == 1 else [each_pass]:
+            scaler.step(optimizer)
+        each_pass.zero_grad()
+        scaler.update(scaler.get_scale())
+    assert round(before - module.bias.item()) in (0, 2)

@@ -313,39 +313,3 @@ def test_equal_values_that_workers_put_in_unlike_places_are_averaged(job, wrap):
 
     assert_identical(gradients := job.each(range(2), run))
     assert gradients[0][8, 0] == pytest.approx(512, abs=1)
-
-
-def test_one_optimizers_overflow_leaves_another_all_its_passes_or_none(wrap):
-    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
-    each_pass, both = optimizers = [torch.optim.SGD([p], 1) for p in module.parameters()]
-    model, before = wrap(module, optimizers, scaler=scaler), module.bias.item()
-    for value in torch.inf, 1.0:
-        scaler.scale(model(torch.tensor([value]))).backward()
-        for optimizer in (each_pass, both) if value == 1 else [each_pass]:
-            scaler.step(optimizer)
-        each_pass.zero_grad()
-        scaler.update(scaler.get_scale())
-    assert round(before - module.bias.item()) in (0, 2)
-
-
-@pytest.mark.parametrize("to_none", [False, True])
-@pytest.mark.parametrize("is_stepped", [False, True])
-def test_an_optimizer_that_lost_one_workers_pass_skips_alone(job, wrap, is_stepped, to_none):
-    def run(rank):
-        module = nn.ParameterList([torch.zeros(()), torch.zeros(())])
-        each_pass, slow = optimizers = [torch.optim.SGD([p], 1) for p in module]
-        scaler = torch.amp.GradScaler("cpu")
-        wrap(module, optimizers, rank, 2, scaler=scaler)
-        for number in range(6):
-            loss = module[0] * (1 if number else torch.inf) + (module[1] if rank else 0)
-            scaler.scale(-loss).backward()
-            for optimizer in optimizers if is_stepped and number % 3 == 2 else [each_pass]:
-                scaler.step(optimizer)
-                optimizer.zero_grad(to_none)
-            scaler.update(scaler.get_scale())
-            if number == 1:
-                with pytest.raises(ringsum.BadInput):
-                    slow.step()
-        return [p.item() for p in module]
-
-    assert job.each(range(2), run) == [[5, 1.5 * is_stepped]] * 2

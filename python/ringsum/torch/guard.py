@@ -1,6 +1,6 @@
 """Keeps an optimizer from using gradients that are not a step's averages."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
@@ -10,8 +10,6 @@ from torch.optim import Optimizer
 from ringsum.core.errors import BadInput
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
-from ringsum.torch.optimizers import parameters_of
-from ringsum.torch.scaling import has_overflowed
 from ringsum.torch.support import check_optimizer
 
 NOT_SUMMED = "the last backward pass raised, and so was not summed"
@@ -22,13 +20,10 @@ NOT_SYNCHRONIZED = (
 
 
 class Guard:
-    def __init__(
-        self, summed: Iterable[Tensor], spoilt: Mapping[Optimizer, BadInput] | None = None
-    ) -> None:
-        """`spoilt` is that of `Bystanders`."""
+    def __init__(self, summed: Iterable[Tensor]) -> None:
         self.objection: str | BadInput | None = None
         """Why `.grad` must not be used."""
-        self._summed, self._spoilt = set(summed), {} if spoilt is None else spoilt
+        self._summed = set(summed)
 
     @torch.compiler.disable
     def before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
@@ -58,8 +53,6 @@ class Guard:
 
     def _check(self, optimizer: Optimizer) -> None:
         objection = self.objection
-        if optimizer in self._spoilt and any(map(has_overflowed, parameters_of(optimizer))):
-            objection = objection or self._spoilt[optimizer]
         # A scaler calls a fused optimizer even after an overflow, and tells it so.
         is_skipping = isinstance(objection, BadInput) and getattr(optimizer, "found_inf", False)
         if objection and not is_skipping and any(p.grad is not None for p in self._summed):

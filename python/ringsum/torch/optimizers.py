@@ -23,10 +23,6 @@ def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
     return (p for each in optimizers for group in each.param_groups for p in group["params"])
 
 
-def trained_by(*optimizers: Optimizer) -> set[Tensor]:
-    return {p for p in parameters_of(*optimizers) if p.requires_grad}
-
-
 def with_inner(each: object) -> list[Optimizer]:
     """An optimizer and those that it holds, as ZeRO does, or those that another object holds."""
     found = [each]

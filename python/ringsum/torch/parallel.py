@@ -9,7 +9,6 @@ import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
-from itertools import compress
 from typing import Any, NoReturn
 
 import torch
@@ -32,14 +31,7 @@ from ringsum.torch.exchange import Exchange, Outcome, ring_names
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
-from ringsum.torch.optimizers import (
-    as_list,
-    before_any_update,
-    has_gradient,
-    parameters_of,
-    trained_by,
-    with_inner,
-)
+from ringsum.torch.optimizers import as_list, before_any_update, parameters_of, with_inner
 from ringsum.torch.placing import placed
 from ringsum.torch.progress import Progress
 from ringsum.torch.replica import Replica, Stateful, Tracked
@@ -127,10 +119,7 @@ class DataParallel(nn.Module):
             self.track(part)
         self._buffer_sync = Buffers(module, shared_buffers, broadcast_buffers)
         self._graph_splitter = private.GraphSplitter(self._summed)
-        self._flushes, self._bystanders = Flushes(), Bystanders()
-        self._guard = Guard(self._summed, self._bystanders.spoilt)
-        self._at_stake: list[bool] = []
-        """For each of several optimizers under a scaler: whether it has gradients in this pass."""
+        self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
         self._weight: float | None = None
         """Given since the last summed pass."""
         self._step_weight: float | None = None
@@ -493,10 +482,9 @@ class DataParallel(nn.Module):
         if bucket := self._end_pass():
             bucket.send()
         outcome = self.ring.last_outcome
-        if not self._is_repeat:
-            self._at_stake = self._have_gradients(lacking := self._exchange.lacking())
-            for parameter in lacking:  # As from a pass inside no_sync().
-                self._exchange.add(parameter, self._accumulation.added_if_any(parameter))
+        for parameter in () if self._is_repeat else self._exchange.lacking():
+            # As from a pass inside no_sync().
+            self._exchange.add(parameter, self._accumulation.added_if_any(parameter))
         ours = self._fingerprint()
         if outcome is None or outcome is self.progress.last_outcome:
             is_sender = self.collectives.rank == self.follower.buffer_sender
@@ -505,18 +493,6 @@ class DataParallel(nn.Module):
             outcome = self._exchange.finish(lambda: metadata, self.follower.note)
         self._deliver(outcome, ours)
 
-    def _have_gradients(self, lacking: Iterable[Tensor]) -> list[bool]:
-        """A `.grad` that has been handed in may already be overwritten."""
-        if len(self._optimizers) < 2 or self._scaling.scaler is None:
-            return []
-        unused, parts = {*lacking}, map(trained_by, self._optimizers)
-        return [not part <= unused or has_gradient(part) for part in parts]
-
-    def _note_spoilt(self, refusal: BadInput) -> None:
-        """A refusal does not tell which parameters the other workers have used."""
-        on_any = self.collectives.max([*map(int, self._at_stake)])
-        self._bystanders.spoilt.update(dict.fromkeys(compress(self._optimizers, on_any), refusal))
-
     def _fingerprint(self) -> Array:
         buffers, scaler = self._buffer_sync.at_forward(), self._scaling.scaler
         kept, earlier = len(self._accumulation.earlier), self._accumulation.checksums()
@@ -524,7 +500,7 @@ class DataParallel(nn.Module):
         return self._replica.fingerprint(self.step, place, earlier, buffers, scaler)
 
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
-        exchange, gradients, averages = self._exchange, {}, {}
+        exchange, gradients = self._exchange, {}
         if isinstance(outcome, Step):
             is_earlier_alike = self._replica.check(ours, outcome, self.step)
             self._flushes.note_step(outcome)
@@ -534,20 +510,16 @@ class DataParallel(nn.Module):
             if not is_earlier_alike:
                 self._average_earlier()
             self._accumulation.add_earlier(gradients)
-            averages = gradients
-            if self._bystanders.spoilt:
-                spoilt = self._bystanders.watch_spoilt()
-                averages = {p: each for p, each in gradients.items() if p not in spoilt}
-                gradients = averages | {p: exchange.overflowed(p) for p in spoilt}
         elif self._scaling.scaler is not None:
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = trained_by(*self._optimizers)
+            updated = {p for p in parameters_of(*self._optimizers) if p.requires_grad}
             gradients = {p: exchange.overflowed(p) for p in self._summed if p in updated}
             self._bystanders.watch(gradients.keys(), exchange.culprit(outcome))
             logger.info("%s: %s", self.ring.name, str(outcome))
         exchange.set_gradients(gradients)
         self.last_step = step = outcome if isinstance(outcome, Step) else None
         unshared, stream = self._buffer_sync.adopt(step), _current_stream(self._summed[0].device)
+        averages = gradients if step else {}
         self._discards.note_step(step, averages)
         self._accumulation.note_step(averages)
         if self._weight is not None:
@@ -555,11 +527,8 @@ class DataParallel(nn.Module):
         self._weight, self._updated = None, set()
         self.after_step()
         self._guard.objection = None
-        spoiler = outcome if isinstance(outcome, BadInput) and self._at_stake else None
 
         def count() -> None:
-            if spoiler:
-                self._note_spoilt(spoiler)
             if unshared is not None:
                 with stream:
                     sender = self.follower.buffer_sender
@@ -568,7 +537,7 @@ class DataParallel(nn.Module):
             self.follower.after_step(step)
 
         # After Ctrl-C, all of the above can be done again. A collective or a loader's move cannot.
-        if unshared is None and not spoiler and type(self.follower) is Follower:
+        if unshared is None and type(self.follower) is Follower:
             count()
         else:
             _core.uninterrupted(count)

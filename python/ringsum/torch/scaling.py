@@ -13,9 +13,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.core.errors import BadInput
 from ringsum.torch.errors import Unsupported
-from ringsum.torch.optimizers import trained_by
 from ringsum.torch.private import ASKED_BY_SCALERS
 
 
@@ -86,42 +84,25 @@ class Bystanders:
     If optimizers take turns, the script may never clear those. So they last until the next pass.
     The one that did overflow keeps its own, as under DDP. If no optimizer has that one, they last
     until the script clears any of them, or the step would be applied without its earlier passes.
-
-    An optimizer that had gradients in the refused pass has lost those. It is given NaN after each
-    later pass too, until the script clears that, and meanwhile the other optimizers go on.
     """
 
     def __init__(self) -> None:
         self._hooks: dict[Tensor, RemovableHandle] = {}
-        self._are_all = self._is_watching = False
-        self.spoilt: dict[Optimizer, BadInput] = {}
-        """Those optimizers, each with its refusal."""
+        self._are_all = False
 
     def watch(self, filled: Set[Tensor], culprit: Tensor | None) -> None:
-        self._watch(filled - {culprit}, are_all=culprit not in filled)
-
-    def watch_spoilt(self) -> Set[Tensor]:
-        """Returns the parameters that are to get NaN in place of a step's averages."""
-        self._watch(parameters := trained_by(*self.spoilt), are_all=False)
-        return parameters
+        parameters, self._are_all = filled - {culprit}, culprit not in filled
+        self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
 
     def clear(self, *_: object) -> None:
         """Before autograd adds to any of them."""
-        is_same_step = self._are_all and all(map(has_overflowed, self._hooks))
-        for optimizer in [*self.spoilt] if self._is_watching else ():
-            if not all(map(has_overflowed, trained_by(optimizer))):
-                del self.spoilt[optimizer]
-        self._is_watching = False
+        is_same_step = self._are_all and all(map(_has_overflowed, self._hooks))
         while self._hooks:
             parameter, hook = self._hooks.popitem()
             hook.remove()
-            if not is_same_step and has_overflowed(parameter):
+            if not is_same_step and _has_overflowed(parameter):
                 parameter.grad = None
 
-    def _watch(self, parameters: Set[Tensor], *, are_all: bool) -> None:
-        self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
-        self._are_all, self._is_watching = are_all, True
 
-
-def has_overflowed(parameter: Tensor) -> bool:
+def _has_overflowed(parameter: Tensor) -> bool:
     return parameter.grad is not None and not parameter.grad.to_dense().isfinite().all()

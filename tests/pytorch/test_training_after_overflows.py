@@ -1,5 +1,6 @@
 """One overflow costs a loop with several optimizers a turn or two, and never the rest."""
 
+import pytest
 import torch
 from torch import nn
 
@@ -25,3 +26,16 @@ def test_a_loop_that_calls_autograd_grad_before_zero_grad_trains_on(wrap):
             scaler.step(each)
         scaler.update()
     assert updates == optimizers * 3
+
+
+@pytest.mark.parametrize("overflowing", [0, 1])
+def test_a_gan_that_freezes_each_network_in_turn_trains_on(wrap, overflowing):
+    model, optimizers, scaler, updates = begin(wrap)
+    for factor in FACTORS:
+        for number, optimizer in enumerate(optimizers):
+            model.module.requires_grad_(False)[number].requires_grad_(True)
+            optimizer.zero_grad()
+            scaler.scale(model(torch.ones(2)) * (factor if number == overflowing else 1)).backward()
+            scaler.step(optimizer)
+        scaler.update()
+    assert updates[-4:] == optimizers * 2

@@ -512,9 +512,10 @@ class DataParallel(nn.Module):
             self._accumulation.add_earlier(gradients)
         elif self._scaling.scaler is not None:
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = {p for p in parameters_of(*self._optimizers) if p.requires_grad}
-            gradients = {p: exchange.overflowed(p) for p in self._summed if p in updated}
-            self._bystanders.watch(gradients.keys(), exchange.culprit(outcome))
+            held = {*parameters_of(*self._optimizers)}
+            updated = (p for p in self._summed if p in held and p.requires_grad)
+            gradients = {p: exchange.overflowed(p) for p in updated}
+            self._bystanders.watch(gradients.keys(), exchange.culprit(outcome), held)
             logger.info("%s: %s", self.ring.name, str(outcome))
         exchange.set_gradients(gradients)
         self.last_step = step = outcome if isinstance(outcome, Step) else None

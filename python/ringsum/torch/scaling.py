@@ -90,8 +90,9 @@ class Bystanders:
         self._hooks: dict[Tensor, RemovableHandle] = {}
         self._are_all = False
 
-    def watch(self, filled: Set[Tensor], culprit: Tensor | None) -> None:
-        parameters, self._are_all = filled - {culprit}, culprit not in filled
+    def watch(self, filled: Set[Tensor], culprit: Tensor | None, held: Set[Tensor]) -> None:
+        """`held` are all the optimizers' parameters, with those that are frozen for a turn."""
+        parameters, self._are_all = filled - {culprit}, culprit not in held
         self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
 
     def clear(self, *_: object) -> None:

@@ -12,4 +12,6 @@
 
 **Impossible** for a checkpoint of 0.2.0, which has no versions, and for `.safetensors`, whose loader gives none. A `--part` inside a module has none either, like any slice of a `state_dict`.
 
+**Still open** for a copy of a `state_dict` that the script keeps in a dict, a list or an object. Keeping its versions [set a joiner apart](layers-versions-set-a-joiner-apart.md). `test_a_copy_of_a_state_dict_keeps_the_layers_versions` is expected to fail.
+
 **Test.** `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions`.

@@ -74,6 +74,24 @@ def a_sparse_gradient_survives_a_nan_on_our_own_backend():
     assert str(model.module.weight.grad.to_dense().flatten().tolist()) == "[1.0, nan, 0.0, 0.0]"
 
 
+def a_sparse_bucket_may_take_the_number_of_a_dense_one():
+    class Mixed(nn.Sequential):
+        def forward(self, indices):
+            return self[1](self[0](self[2](indices)).bfloat16())
+
+    torch.manual_seed(0)
+    layers = nn.Linear(128, 128), nn.Linear(128, 128).bfloat16(), nn.Embedding(4, 128, sparse=True)
+    model = DistributedDataParallel(Mixed(*layers), bucket_cap_mb=0.01)
+    model.register_comm_hook(HookState(model, bits=8), ddp_hook)
+    for _ in range(3):
+        model(torch.tensor([0])).sum().backward()
+        model.zero_grad()
+    for each in layers[:2]:
+        each.weight.register_hook(lambda gradient: gradient * [1, torch.nan][dist.get_rank()])
+    model(torch.tensor([0])).sum().backward()
+    assert all(each.weight.grad.isnan().all() for each in layers[:2])
+
+
 def an_addition_to_one_value_between_passes_is_averaged():
     model, _ = made(True)
     backward(model)

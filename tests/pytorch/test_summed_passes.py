@@ -173,6 +173,7 @@ def test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow(wrap, men
     [
         "a_nan_leaves_the_gradients_that_ddp_would",
         "a_sparse_gradient_survives_a_nan_on_our_own_backend",
+        "a_sparse_bucket_may_take_the_number_of_a_dense_one",
         "an_addition_to_one_value_between_passes_is_averaged",
         "a_scaler_does_not_apply_zeros_that_stand_for_an_overflow",
         "what_earlier_passes_have_left_is_not_compressed_again",

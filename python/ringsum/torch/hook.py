@@ -195,6 +195,7 @@ class HookState:
             self._weight, self._guard.objection = private.weight_in_join(self._model()), None
             self._exchange.begin(self._weight, self._loss_scale)
         if (buffer := bucket.buffer()).is_sparse:  # It has the bucket to itself.
+            self._views.pop(bucket.index(), None)
             parameters, result = bucket.parameters(), buffer
             self._exchange.add(parameters[0], buffer)
         else:

@@ -268,6 +268,17 @@ def plain_tensors_that_lack_no_shard_are_saved():
     assert not any(run(script, 1))
 
 
+def whole_weights_with_a_few_values_changed_are_saved():
+    def script(rank):
+        model, _ = wrap("sharded")
+        full = [value.full_tensor().flatten() for value in model.state_dict().values()]
+        for each in full:
+            each[len(each) // 2 :: 16] = 0
+        model.save(lambda at: rank or torch.save(full, f"{at}/0.pt"), "pruned")
+
+    assert not any(run(script, 1))
+
+
 def a_function_that_converts_one_processs_local_tensors_fails():
     def script(rank):
         model, _ = wrap("sharded")

@@ -27,6 +27,7 @@ def run():
         "sharded_restarts_that_resume_keep_three_saves",
         "a_function_that_saves_one_processs_local_tensors_fails",
         "plain_tensors_that_lack_no_shard_are_saved",
+        "whole_weights_with_a_few_values_changed_are_saved",
         pytest.param(
             "a_function_that_converts_one_processs_local_tensors_fails",
             marks=is_open("a-save-keeps-one-shard"),

@@ -21,6 +21,7 @@ from ringsum.torch.errors import Unsupported
 _HEADER_BYTES, _MOST_LAYERS = 512, 4
 _DISTINCT_BYTES = 16
 """An excerpt with fewer, as of zeros, could be found by chance."""
+_PIECE_BYTES = 8
 _SHARD, _ZIP, _PICKLE = b"_local_tensor", b"PK\x03\x04", pickle.PROTO
 _ADVICE = "Give model.save() the state itself, or have each process write a file of its own"
 
@@ -57,10 +58,21 @@ def _check_plain_tensors(folder: Path, excerpts: list[list[bytes]]) -> None:
     ]
     if len(telling) < 2:  # One table may be cut on purpose.
         return
-    if all(0 < len(missing_from(folder, weight)) < len(weight) for weight in telling):
+    if all(_holds_only_some(folder, weight) for weight in telling):
         raise Unsupported(
             f"the function has saved only some processes' shards of the weights. {_ADVICE}"
         )
+
+
+def _holds_only_some(folder: Path, excerpts: set[bytes]) -> bool:
+    """One is there whole, and another not even in part, as it would be after pruning."""
+    missing = missing_from(folder, excerpts)
+    return missing != excerpts and any(missing_from(folder, p) == p for p in map(_pieces, missing))
+
+
+def _pieces(excerpt: bytes) -> set[bytes]:
+    pieces = (excerpt[at : at + _PIECE_BYTES] for at in range(0, len(excerpt), _PIECE_BYTES))
+    return {each for each in pieces if any(each) and len(each) == _PIECE_BYTES}
 
 
 def _shards_in(state: Any) -> Iterator[Any]:

@@ -65,6 +65,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left: the resume after code 75, if it has fewer hosts; xfail `test_an_ended_job_is_not_resumed_with_another_world_size` |
 | [a load unties the best state from its optimizer](bugs/a-load-unties-the-best-state-from-its-optimizer.md) | A load untied a script's best state from its optimizer | wrong | new | **partly**: `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`. Left: an object whose own load copies its tensors; xfail `test_an_object_that_copies_what_it_loads_is_still_tied` |
+| [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: A fix stopped some loops for good, and was undone; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
+| [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **partly**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions`. Left: a copy of a `state_dict` that the script keeps; xfail `test_a_copy_of_a_state_dict_keeps_the_layers_versions` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -169,7 +171,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
 | [a pass with one parameter was taken for discarded](bugs/a-pass-with-one-parameter-was-taken-for-discarded.md) | A pass that used one parameter was taken for discarded | loss | new | **fixed**: `test_a_pass_with_one_parameter_is_discarded_only_if_it_is_cleared` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`, `test_ranks_that_stop_together_save_their_last_whole_update` |
-| [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **fixed**: `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none`, `test_an_optimizer_that_lost_one_workers_pass_skips_alone` |
 | [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: `bursts_that_keep_coming_spoil_no_step_between_them`, `bursts_too_large_for_8_bits_spoil_no_step_between_them`, `test_under_join_huge_bursts_spoil_no_step_between_them`. A burst of over 16 steps is K10 |
 | [a rise in a widened tensor](bugs/a-rise-in-a-widened-tensor.md) | Under `join`, a middling rise in a widened tensor spoils a later step | wrong | caused by a fix | **fixed**: `a_middling_rise_among_uneven_steps_spoils_no_later_step`. A larger one is followed by one noisy flush, as any mild spike is |
 | [shared tensors (aliased)](bugs/a-load-unties-an-objects-tensors.md) | A resume unties one tensor that an object's state has under two keys | wrong | new | **fixed**: `test_an_object_goes_on_after_a_load_as_if_unbroken`, cases `Tied` and `TiedLater` |
@@ -327,10 +328,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning only some ranks reopen the epoch](bugs/only-some-ranks-reopened-an-epoch.md) | With a callback on one rank, Lightning's ranks resume a stop in different epochs | wrong | caused by a fix | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_resumes_a_stop_alike_if_one_worker_has_a_callback` |
 | [a drill passes undeclared patience](bugs/a-drill-passes-undeclared-patience.md) | The drill passes a script whose counter for early stopping is not declared | wrong | new | **fixed**: `test_an_undeclared_counter_that_only_stops_the_job_is_found` |
 | [shard order rewinds at every restart](bugs/shard-order-rewound-at-every-restart.md) | One launch that accepts `shard-order` repeats its half-read shards at each restart | wrong | new | **fixed**: `test_an_accept_that_stays_set_starts_shards_again_only_if_their_order_is_new` |
-| [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **fixed**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions` |
 | [an unseeded resume reshuffled under accelerate](bugs/an-unseeded-resume-reshuffled-under-accelerate.md) | Under Accelerate, a resume with no seed reshuffled an epoch of `lengths=` or `use_seedable_sampler` | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, the cases that end in `no_seed` |
 | [a resumed epoch forgot its scheduled accumulation](bugs/a-resumed-epoch-forgot-its-scheduled-accumulation.md) | Lightning's resumed epoch forgot the factor of `GradientAccumulationScheduler` | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_scheduled_accumulation` |
 | [old lightning trained an extra batch](bugs/old-lightning-trained-an-extra-batch.md) | Lightning 2.4 trained an extra batch after a resume from an epoch's last | wrong | new | **fixed**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_scheduled_accumulation`, under `make oldest-frameworks` |
+| [an overflow stops a loop with autograd.grad](bugs/an-overflow-stopped-training-for-good.md) | With several optimizers and `autograd.grad` before `zero_grad`, one overflow has every later update skipped | wrong | caused by a fix | **fixed**: `test_a_loop_that_calls_autograd_grad_before_zero_grad_trains_on` |
+| [an overflow stops a GAN that freezes](bugs/an-overflow-stopped-training-for-good.md) | In a GAN that freezes each network in turn, one overflow has every later update skipped | wrong | caused by a fix | **fixed**: `test_a_gan_that_freezes_each_network_in_turn_trains_on` |
+| [the hook sums a former bucket](bugs/the-hook-summed-a-former-bucket.md) | With a sparse gradient and two types of parameter, the hook leaves a refused step unsummed, and drops earlier passes | wrong | caused by a fix | **fixed**: `a_sparse_bucket_may_take_the_number_of_a_dense_one` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
@@ -424,6 +427,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [one late renewal bars a resume](bugs/one-late-renewal-bars-a-resume.md) | On a store that stalls, a killed run's last renewal makes its resume end with `InUse` | crash | new | **fixed**: `test_one_late_renewal_is_no_sign_of_life` |
 | [a wiped shm crashes the launcher](bugs/a-wiped-shm-crashes-the-launcher.md) | The launcher dies if its folder in /dev/shm is removed | crash | new | **fixed**: `test_a_launcher_outlives_the_removal_of_its_folder`, `test_a_spare_whose_folder_was_removed_still_takes_a_seat` |
 | [a bucket without delete never resumes](bugs/a-bucket-without-delete-never-resumes.md) | With S3 keys that cannot delete, a job saves and cannot resume | crash | new | **fixed**: `test_a_job_resumes_where_nothing_can_be_removed` |
+| [layers versions set a joiner apart](bugs/layers-versions-set-a-joiner-apart.md) | A joiner differs, and residuals are written off, once a task moves a `state_dict` from an object to a dict | crash | caused by a fix | **fixed**: `test_a_state_dict_that_has_passed_through_a_load_is_described_as_before` |
+| [a pruned export is taken for a shard](bugs/a-pruned-export-was-taken-for-a-shard.md) | Under `fully_shard`, a save of whole weights fails if the function has changed a few of their values | crash | caused by a fix | **fixed**: `whole_weights_with_a_few_values_changed_are_saved` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **fixed**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`, `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **fixed**: `a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty` |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **fixed**: `test_an_object_that_all_items_share_is_read_only_a_few_times` |

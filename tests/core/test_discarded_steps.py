@@ -246,9 +246,25 @@ def test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down(job,
         job.each(others, train)
     if closes:
         others[0].close()
-    else:
-        until(lambda: len(others[0].write_offs) > 1)  # The first is the discard's.
     assert late.name in [lost.worker for lost in others[0].write_offs]
+
+
+def test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact(job):
+    *others, late = rings = job.found(3, SHAPES, straggler_wait=1)
+    others[0].request_flush(2)
+    job.each(rings, train)
+    for ring in others:
+        ring.discard(0)
+    job.each(others, train)
+
+    def losses(ring):
+        return [(lost.worker, lost.step) for lost in ring.write_offs]
+
+    seen = job.each(others, lambda ring: train(ring) and (losses(ring), ring.state_dict()["exact"]))
+    assert seen == [([("*", 1), (late.name, 2)], True)] * 2
+    others[1].close()
+    until(lambda: len(others[0].members) == 2)
+    assert losses(others[0]) == seen[0][0]
 
 
 def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):

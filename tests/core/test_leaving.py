@@ -52,9 +52,14 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
-@pytest.mark.parametrize(("go", "away", "gap"), [(1, 2, 0), (2, 2, 0), (2, 1, 0), (2, 2, 1)])
-def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(job, go, away, gap):
-    rings = job.found(go + away, min_workers=min(go, away), step_timeout=2)
+@pytest.mark.parametrize(
+    ("go", "away", "gap", "bits"),
+    [(1, 2, 0, 2), (2, 2, 0, 2), (2, 1, 0, 2), (2, 2, 1, 2), (2, 1, 0, 32)],
+)
+def test_the_last_members_stay_until_those_that_they_went_on_without_are_back(
+    job, go, away, gap, bits
+):
+    rings = job.found(go + away, min_workers=min(go, away), step_timeout=2, bits=bits)
     leavers, others = rings[:go], rings[go:]
     job.step(rings)
     job.step(leavers)
@@ -91,7 +96,7 @@ def test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush(j
     job.step(rings)
     job.step(leavers)
     job.coordinator.close()  # So no view can let one go before the other.
-    assert not all(job.each(leavers, lambda ring: ring.leave(4)))
+    assert not any(job.each(leavers, lambda ring: ring.leave(4)))
 
 
 def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> None:

@@ -96,7 +96,7 @@ impl Consensus {
         self.tick_farewell(now);
         self.stay.until.take_if(|until| now >= *until);
         self.cast_withheld_vote(now);
-        if self.is_needed() {
+        if self.is_needed() || self.may_be_the_last() {
             return;
         }
         // A view may have been written before its writer heard that we were flushed.

@@ -175,6 +175,10 @@ pub struct Consensus {
     /// The last attempt that had our caller's whole gradient, and whether that became a step, once
     /// we know.
     sent: Option<(Attempt, Option<bool>)>,
+    /// Our caller abstained from that attempt.
+    sent_nothing: bool,
+    /// Our caller had no gradient when it last handed in.
+    caller_abstains: bool,
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
     /// When it had begun to, if it has since taken back a gradient that had all left.
@@ -237,6 +241,8 @@ impl Consensus {
             progress: Progress::Partial,
             unsettled: false,
             sent: None,
+            sent_nothing: false,
+            caller_abstains: false,
             handed_in: None,
             left_standing: None,
             epoch: None,
@@ -341,6 +347,11 @@ impl Consensus {
     }
 
     /// Whether the gradient that our caller gave for `round`, which is over, is in its sum.
+    pub fn gradient_has_counted(&self, round: u64) -> Option<bool> {
+        if self.sent_nothing { Some(false) } else { self.has_counted(round) }
+    }
+
+    /// The same of whatever our caller gave, which may be only a note.
     pub fn has_counted(&self, round: u64) -> Option<bool> {
         self.sent.filter(|(attempt, _)| attempt.round == round).map_or(Some(false), |sent| sent.1)
     }

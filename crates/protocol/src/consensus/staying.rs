@@ -40,7 +40,16 @@ impl Consensus {
 
     /// Whether all of a ring are leaving that has gone on without a worker which may return.
     fn is_the_last(&self) -> bool {
-        self.view.absent.iter().any(|it| it.reason.may_return()) && self.are_all_leaving()
+        self.has_heirs() && self.are_all_leaving()
+    }
+
+    /// Whether we must stay for a round even with no residual, to see if the others are leaving too.
+    pub(super) fn may_be_the_last(&self) -> bool {
+        self.stay.until.is_some() && !self.stay.was_spare && self.has_heirs() && self.stayers() > 0
+    }
+
+    fn has_heirs(&self) -> bool {
+        self.view.absent.iter().any(|it| it.reason.may_return())
     }
 
     fn are_all_leaving(&self) -> bool {

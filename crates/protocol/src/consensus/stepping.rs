@@ -24,10 +24,12 @@ impl Consensus {
     pub fn hand_in(&mut self, now: Duration) {
         self.skipping.participation.note_gradient(self.position.round);
         self.hand_in_nothing(now);
+        self.caller_abstains = false;
     }
 
     /// Our caller has no gradient for this round, and waits.
     pub fn hand_in_nothing(&mut self, now: Duration) {
+        self.caller_abstains = true;
         self.handed_in.get_or_insert(now);
         self.kept_waiting = Duration::ZERO;
         self.skipping.participation.hand_in(now);
@@ -67,6 +69,7 @@ impl Consensus {
         (self.progress, self.left_standing) = (Progress::Sent, None);
         if self.role() == Role::Contributes {
             self.sent = Some((self.current_attempt(), None));
+            self.sent_nothing = self.caller_abstains;
         }
     }
 

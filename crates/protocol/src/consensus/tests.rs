@@ -181,6 +181,23 @@ fn of_two_rivals_that_have_both_taken_effect_one_ends() {
 }
 
 #[test]
+fn a_caller_that_abstained_is_not_told_that_its_gradient_has_counted() {
+    let mut a = member_a(first_view());
+    for (round, abstains) in (0..).zip([false, true, false]) {
+        a.hand_in(SECOND);
+        if abstains {
+            a.withdraw(false, SECOND);
+            a.hand_in_nothing(SECOND);
+        }
+        a.tick_skipping(SECOND);
+        a.contributed();
+        a.skipping.attendance.close(MemberSet::default());
+        a.commit(ResultDigest::default(), None, SECOND);
+        assert_eq!(a.gradient_has_counted(round), Some(!abstains));
+    }
+}
+
+#[test]
 fn word_of_damage_outlasts_an_eviction() {
     let mut a = member_a(first_view());
     a.report_damage(1);

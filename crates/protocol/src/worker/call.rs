@@ -585,7 +585,7 @@ fn trouble<B: Backend>(worker: &Worker<B>) -> Option<String> {
 impl<B: Backend> Worker<B> {
     /// For a call that had a gradient for `round`, and has loaded a model instead.
     fn stale_gradient(&self, round: u64) -> Error {
-        Error::StaleGradient { counted: self.consensus.has_counted(round) }
+        Error::StaleGradient { counted: self.consensus.gradient_has_counted(round) }
     }
 
     /// The state that belongs to the caller's model.

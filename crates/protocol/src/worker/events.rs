@@ -85,9 +85,6 @@ impl<B: Backend> Worker<B> {
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        if result.is_err() {
-            self.watch.list_unannounced_damage(&self.consensus, &mut self.outbox);
-        }
         self.consensus.store_read(result, now);
     }
 

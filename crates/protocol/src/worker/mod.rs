@@ -506,6 +506,7 @@ impl<B: Backend> Worker<B> {
             for worker in
                 droppers.into_iter().filter_map(|rank| names.get(usize::from(rank))).cloned()
             {
+                self.watch.list_damage(worker.clone(), at.step, view.ring.number, &mut self.outbox);
                 self.consensus.propose(Proposal::Damaged { worker, ring: view.ring.number });
             }
         } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {

@@ -23,7 +23,7 @@ pub(super) struct Watch {
     pub write_offs: VecDeque<WriteOff>,
     pub numbering: Numbering,
     last_ring: Option<u32>,
-    /// The workers whose damage we have listed in this ring, ahead of a view.
+    /// The workers whose damage we have listed, and no view has yet.
     damaged: BTreeSet<String>,
     absent_since: BTreeMap<Incarnation, Duration>,
     /// The first member, which alone hears who is returning, and since when it has been.
@@ -149,13 +149,19 @@ impl Watch {
         self.write_offs.push_back(lost);
     }
 
+    /// A view will tell those that were away, but may come many steps later.
+    pub fn list_damage(&mut self, worker: String, step: u64, ring: u32, outbox: &mut Outbox) {
+        self.damaged.insert(worker.clone());
+        let lost = WriteOff { worker, norm: f64::NAN, step, ring };
+        self.write_off(lost, "a damaged or unwanted part of it was dropped", outbox);
+    }
+
     /// For when no view can be expected to announce it.
     pub fn list_unannounced_damage(&mut self, consensus: &Consensus, outbox: &mut Outbox) {
         let (step, ring) = (consensus.position().step, consensus.view().ring.number);
         for worker in consensus.unannounced_damage() {
-            if self.damaged.insert(worker.clone()) {
-                let lost = WriteOff { worker, norm: f64::NAN, step, ring };
-                self.write_off(lost, "a damaged or unwanted part of it was dropped", outbox);
+            if !self.damaged.contains(&worker) {
+                self.list_damage(worker, step, ring, outbox);
             }
         }
     }
@@ -170,7 +176,6 @@ impl Watch {
         now: Duration,
     ) {
         let last = self.last_ring.replace(view.ring.number);
-        self.damaged.clear();
         let first = view.members[0].worker.incarnation;
         self.first = self.first.filter(|&(known, _)| known == first).or(Some((first, now)));
         let mut since = std::mem::take(&mut self.absent_since);
@@ -217,6 +222,10 @@ impl Watch {
             outbox.say(Level::Warning, line);
         }
         for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
+            // A worker's first write-off since its damage stands for that. One with a norm says more.
+            if self.damaged.remove(&lost.worker) && lost.norm.is_nan() {
+                continue;
+            }
             if !is_summed_up && (last.is_some() || lost.ring == number) {
                 let (worker, norm, step) =
                     (&lost.worker, lost.norm, self.numbering.of_start(lost.step));

@@ -5,8 +5,9 @@
 **Cause.** A member that drops part of its own residual logs that at once. But only a new view puts it in everyone's `write_offs`, and a view needs the store.
 A ring that closes first lists it as it closes, so a script that looks before that misses it.
 
-**Fix.** Every member learns of the drop from the step's result, and then reads the store to see whether a view can be written. If that read fails, it lists the drop at once.
+**Fix.** Every member learns of the drop from the step's result, and lists it as that step commits. It then passes over the view's entry for it.
+A first fix listed it early only if the store was down, and again once that was back. An independent check on real processes showed that with a healthy store, a flush that dropped a part still gave an `exact` checkpoint with nothing listed.
 
-**Cost.** The view lists it again when the store is back. We do not hide that entry, since it looks just like a later loss of the same worker's.
+**Cost.** A worker that was not a member for that step still learns of the drop from the view, and so lists it under a later step than the others.
 
-**Test.** `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` looks before and after `close()`.
+**Test.** `test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact`. `test_a_late_workers_dropped_residual_is_listed_though_the_store_is_down` looks before and after `close()`.

@@ -13,6 +13,6 @@ For abstainers, nobody sits out the round after an empty one unasked. And a cuto
 
 **Left.** Those three steps can be empty. To wait in the very first would make a hung script cost `step_timeout` whenever all abstain, which `straggler_wait` promises that it does not. The fault labs check that, and all abstain in up to a twentieth of their steps.
 
-**Cost.** A script that stalls part way through such a round is waited for. So is a hung one, up to `step_timeout`, once all the others have abstained for three steps.
+**Cost.** A script that stalls part way through such a round is waited for. So is a hung one, up to `step_timeout`, once all the others have abstained for three steps. On real processes with `straggler_wait=0.5` and `step_timeout=15`, that step took 15.1 s, against 0.5 s in 0.2.0. We keep the fix, since nobody can tell that script from one with a late gradient, and the old bug gave wrong results.
 
-**Test.** `test_leavers_make_no_step_while_the_only_other_script_is_late` and `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. `test_abstainers_make_no_step_while_the_only_gradient_is_late` is expected to fail.
+**Test.** `test_leavers_make_no_step_while_the_only_other_script_is_late` and `test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most`. `test_abstainers_make_no_step_while_the_only_gradient_is_late` is expected to fail. So is `test_a_hung_script_is_skipped_though_all_have_abstained_for_three_steps`.

@@ -1136,10 +1136,10 @@ Small scripts checked what a record cannot show. The numbers are those of the 95
 
 One bug broke all four: past discards were in the digest on which members vote, so a restart could copy a minority's flipped bit. It has a fix since.
 
-Leads that nobody has followed:
+Another check followed its five leads on real processes:
 
-- `StaleGradient.counted` was once true for a call that had abstained.
-- If every holder of the state calls `take_copy()` at once, the ring stands still past `step_timeout`, with no error.
-- Interrupts every 10 to 30 ms stalled 10 of 20 jobs. One every 0.7 s stalled none of 4.
-- Outside lockstep, with `straggler_wait=inf`, reset links changed later bits in one run.
-- A dropped part of a residual reaches `write_offs` some steps late, and a `state_dict()` in between says `exact`.
+- `StaleGradient.counted` was true for a call that had abstained. It repeated, and is [fixed](bugs/an-abstainer-hears-that-it-counted.md).
+- A `state_dict()` said `exact` before a dropped part of a residual was listed. It repeated, and is [fixed](bugs/a-dropped-residual-is-listed-late.md).
+- If every holder of the state calls `take_copy()` at once, the ring stands still past `step_timeout`. All then get `JoinError` at `join_timeout`.
+- Interrupts every 10 to 30 ms stalled 10 of 20 jobs, and one every 0.7 s none of 4. It repeated in 1 of 2, where a joiner failed since its donor was interrupted. A donor refuses for 10 s after that. It has no fix or test.
+- Outside lockstep, with `straggler_wait=inf`, reset links changed later bits in one run. Two more runs, with 101 resets, did not.

@@ -265,6 +265,8 @@ def test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact(job)
     others[1].close()
     until(lambda: len(others[0].members) == 2)
     assert losses(others[0]) == seen[0][0]
+    newcomer = job.join("w3", SHAPES, workers=3, straggler_wait=1)
+    assert until(lambda: losses(newcomer)) == [(late.name, 2)]
 
 
 def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):

@@ -59,6 +59,8 @@ pub enum Proposal {
     },
     /// This member dropped a part of its residual, of unknown norm, in the ring of this number.
     Damaged {
+        /// The step that dropped it, unless only its file has told us.
+        step: Option<u64>,
         worker: String,
         ring: u32,
     },
@@ -168,8 +170,9 @@ impl Decision<'_> {
                 || self.proposals.contains(&proposal)
         });
         for proposal in self.proposals {
-            if let Proposal::Damaged { worker, .. } = proposal {
-                let (worker, step, ring) = (worker.clone(), next.start.step, next.ring.number);
+            if let Proposal::Damaged { worker, step, .. } = proposal {
+                let (worker, ring) = (worker.clone(), next.ring.number);
+                let step = step.unwrap_or(next.start.step);
                 next.write_offs.push(WriteOff { worker, norm: f64::NAN, step, ring });
             }
         }

@@ -140,7 +140,13 @@ impl Consensus {
     pub fn report_damage(&mut self, ring: u32) {
         // The number comes from a file, and no view could answer one that damage has made too high.
         let ring = self.rank().map_or(ring, |_| ring.min(self.view.ring.number));
-        self.propose(Proposal::Damaged { worker: self.me().name.clone(), ring });
+        let is_it = |it: &Proposal| match it {
+            Proposal::Damaged { worker, ring: of, .. } => *worker == self.me.name && *of == ring,
+            _ => false,
+        };
+        if !self.proposals.iter().any(is_it) {
+            self.propose(Proposal::Damaged { worker: self.me.name.clone(), ring, step: None });
+        }
     }
 
     /// The workers whose damage we know of, and no view has announced.
@@ -155,7 +161,7 @@ impl Consensus {
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring && !self.view.is_lockstep,
-            Proposal::Damaged { ref worker, ring } => {
+            Proposal::Damaged { ref worker, ring, .. } => {
                 !self.view.write_offs.iter().any(|lost| lost.worker == *worker && lost.ring > ring)
             }
             Proposal::Recovered { of } => {

@@ -498,16 +498,17 @@ impl<B: Backend> Worker<B> {
         let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
         if is_step {
             self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
-            if let Some(ring) = self.backend.read().loss() {
-                self.consensus.report_damage(ring);
-            }
             // Their own word may be lost with their machines.
             let droppers = BTreeSet::from_iter(results.iter().flat_map(Frame::droppers));
             for worker in
                 droppers.into_iter().filter_map(|rank| names.get(usize::from(rank))).cloned()
             {
-                self.watch.list_damage(worker.clone(), at.step, view.ring.number, &mut self.outbox);
-                self.consensus.propose(Proposal::Damaged { worker, ring: view.ring.number });
+                let ring = view.ring.number;
+                self.watch.list_damage(worker.clone(), at.step, ring, &mut self.outbox);
+                self.consensus.propose(Proposal::Damaged { worker, ring, step: Some(at.step) });
+            }
+            if let Some(ring) = self.backend.read().loss() {
+                self.consensus.report_damage(ring);
             }
         } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {
             self.backend.write().note_overflow();

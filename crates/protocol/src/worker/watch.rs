@@ -23,8 +23,8 @@ pub(super) struct Watch {
     pub write_offs: VecDeque<WriteOff>,
     pub numbering: Numbering,
     last_ring: Option<u32>,
-    /// The workers whose damage we have listed, and no view has yet.
-    damaged: BTreeSet<String>,
+    /// The damage that we have listed, and no view has yet, by worker and step.
+    damaged: BTreeSet<(String, u64)>,
     absent_since: BTreeMap<Incarnation, Duration>,
     /// The first member, which alone hears who is returning, and since when it has been.
     first: Option<(Incarnation, Duration)>,
@@ -151,7 +151,7 @@ impl Watch {
 
     /// A view will tell those that were away, but may come many steps later.
     pub fn list_damage(&mut self, worker: String, step: u64, ring: u32, outbox: &mut Outbox) {
-        self.damaged.insert(worker.clone());
+        self.damaged.insert((worker.clone(), step));
         let lost = WriteOff { worker, norm: f64::NAN, step, ring };
         self.write_off(lost, "a damaged or unwanted part of it was dropped", outbox);
     }
@@ -160,7 +160,7 @@ impl Watch {
     pub fn list_unannounced_damage(&mut self, consensus: &Consensus, outbox: &mut Outbox) {
         let (step, ring) = (consensus.position().step, consensus.view().ring.number);
         for worker in consensus.unannounced_damage() {
-            if !self.damaged.contains(&worker) {
+            if !self.damaged.iter().any(|(listed, _)| *listed == worker) {
                 self.list_damage(worker, step, ring, outbox);
             }
         }
@@ -222,8 +222,7 @@ impl Watch {
             outbox.say(Level::Warning, line);
         }
         for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
-            // A worker's first write-off since its damage stands for that. One with a norm says more.
-            if self.damaged.remove(&lost.worker) && lost.norm.is_nan() {
+            if lost.norm.is_nan() && self.damaged.remove(&(lost.worker.clone(), lost.step)) {
                 continue;
             }
             if !is_summed_up && (last.is_some() || lost.ring == number) {

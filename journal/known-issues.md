@@ -110,6 +110,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a gans epoch checkpoint followed no flush](bugs/a-gans-epoch-checkpoint-followed-no-flush.md) | Under Lightning, a GAN's checkpoint at an epoch's end followed no flush | promise | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_two_sums_in_a_batch`. Left: a last batch with more sums than any before it; xfail: case `lightning_with_a_second_sum_in_the_last_batch_alone` |
+| [a hang among abstainers costs a timeout](bugs/steps-with-no-member-run-away.md) | Once all others have abstained for three steps, a hung script costs `step_timeout`, whatever `straggler_wait` says | promise | caused by a fix | **open**: It looks like a late gradient, and to skip those ran the steps away; xfail `test_a_hung_script_is_skipped_though_all_have_abstained_for_three_steps` |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
@@ -167,7 +168,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts` |
 | [rank 0 restarts against orders](bugs/rank-0-restarts-against-orders.md) | With `--restarts 0`, rank 0 is started again, and a script that clears its folder loses its checkpoints | loss | caused by a fix | **fixed**: `test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export` |
 | [an undone rollback loses the trials best](bugs/an-undone-rollback-loses-the-best.md) | After a rollback is undone, thinning removes the best checkpoint of the trial that is set aside | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best` |
-| [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`. One stays, or returns `False`. That the job can end is K30 |
+| [leavers with no residual miss each other](bugs/a-cut-off-leaver-ends-the-job.md) | The last leavers all return `True` for a dead job if they need no flush | loss | new | **fixed**: `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush`, and the 32-bit case of `test_the_last_members_stay_until_those_that_they_went_on_without_are_back`. That the job can end after their stay is K30 |
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
 | [a pass with one parameter was taken for discarded](bugs/a-pass-with-one-parameter-was-taken-for-discarded.md) | A pass that used one parameter was taken for discarded | loss | new | **fixed**: `test_a_pass_with_one_parameter_is_discarded_only_if_it_is_cleared` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`, `test_ranks_that_stop_together_save_their_last_whole_update` |
@@ -334,6 +335,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an overflow stops a loop with autograd.grad](bugs/an-overflow-stopped-training-for-good.md) | With several optimizers and `autograd.grad` before `zero_grad`, one overflow has every later update skipped | wrong | caused by a fix | **fixed**: `test_a_loop_that_calls_autograd_grad_before_zero_grad_trains_on` |
 | [an overflow stops a GAN that freezes](bugs/an-overflow-stopped-training-for-good.md) | In a GAN that freezes each network in turn, one overflow has every later update skipped | wrong | caused by a fix | **fixed**: `test_a_gan_that_freezes_each_network_in_turn_trains_on` |
 | [the hook sums a former bucket](bugs/the-hook-summed-a-former-bucket.md) | With a sparse gradient and two types of parameter, the hook leaves a refused step unsummed, and drops earlier passes | wrong | caused by a fix | **fixed**: `a_sparse_bucket_may_take_the_number_of_a_dense_one` |
+| [an abstainer hears that it counted](bugs/an-abstainer-hears-that-it-counted.md) | `StaleGradient.counted` is true for a call that had no gradient | wrong | new | **fixed**: `a_caller_that_abstained_is_not_told_that_its_gradient_has_counted` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
@@ -501,6 +503,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [sigterm before a validation saves nothing](bugs/sigterm-before-a-validation-saves-nothing.md) | Under Lightning, SIGTERM to a rank and its persistent loaders just before a validation saves nothing | promise | new | **fixed**: `test_ranks_that_stop_together_save_their_last_whole_update`, case `SIGTERM` |
 | [a failure blames an empty seat](bugs/a-failure-blames-an-empty-seat.md) | The agents blame an empty seat for a failure, and name no host | promise | new | **fixed**: `test_a_failure_blames_no_empty_seat` |
 | [the doctor counts one replica](bugs/the-doctor-counts-one-replica.md) | The doctor counts the memory of one replica, where a host has several | promise | new | **fixed**: `test_all_of_a_hosts_replicas_are_counted` |
+| [a checkpoint is exact before a drop is listed](bugs/a-dropped-residual-is-listed-late.md) | After a flush that dropped part of a residual, `state_dict()` says `exact` and `write_offs` has yet to list it | promise | new | **fixed**: `test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |

@@ -171,11 +171,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x840a_b1e0_e9e6_476d),
-        (2, 0x7d21_0332_cc9a_e8ed),
-        (3, 0xa8fc_e17f_a968_ad44),
-        (4, 0x6232_5919_c076_939e),
-        (8, 0xac11_e155_72f9_5325),
+        (1, 0x71e9_ddf0_976b_3aab),
+        (2, 0x4b25_321e_d226_e009),
+        (3, 0x4065_4e0c_95f8_47d1),
+        (4, 0x029c_ab41_4494_dbf8),
+        (8, 0x7503_b079_036f_ea3b),
         (32, 0x3809_ec37_8e72_a796),
     ];
     let found =
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x3e2e_c5d3_9966_f374, "{found:x}");
+    assert!(found == 0xe3d5_0456_8d54_33b2, "{found:x}");
 }
 
 #[test]

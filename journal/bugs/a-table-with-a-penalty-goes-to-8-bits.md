@@ -11,6 +11,6 @@
 **Fix.** Large values in under a sixth of a tensor [stay outliers](../steps-of-unequal-size.md), unless they come in 128 steps in a row. A fall from a few large blocks makes those outliers again.
 A table of which a step looks up more than that is still widened.
 
-**Cost.** Drawn tables have 2.6 bits a value under PyTorch, where 0.2.0 had 2.3, and the fix that caused this 6.6.
+**Cost.** Drawn tables have 2.6 bits a value under PyTorch, where 0.2.0 had 2.3, and the fix that caused this 6.6. Some have more since [a later fix](unequal-rows-pass-for-a-few-blocks.md).
 
 **Test.** `widening::a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty`.

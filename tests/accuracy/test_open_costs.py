@@ -34,7 +34,9 @@ def test_random_pruning_costs_little_more_than_the_entropy_of_its_mask(job):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other steps pass for bursts")
-def test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits(job):
+@pytest.mark.parametrize("tiny", [range(0, 50, 10), (0, 5, 30)], ids=str)
+def test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits(job, tiny):
     rings = job.found(2, SHAPES)
     steady = sum(bytes_of_a_step(job, rings) for _ in range(50))
-    assert sum(bytes_of_a_step(job, rings, it) for it in ([1e-6] + [1] * 9) * 5) < 4 * steady
+    sizes = [1e-6 if step in tiny else 1 for step in range(50)]
+    assert sum(bytes_of_a_step(job, rings, size) for size in sizes) < 4 * steady

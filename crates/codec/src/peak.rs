@@ -143,10 +143,12 @@ impl Peak {
     }
 
     /// Whether what the sum before had more than this one would have been cheap as outliers.
+    /// If this one is in a few blocks too, that is the tensor's shape, and all of it fell.
     fn was_in_a_few_blocks(&self, seen: &Seen, fall: f64) -> bool {
         let few = (seen.energies.quantized / BLOCK_LEN / CHEAP_OUTLIERS) as f64;
-        fall > FALL_OF_A_FEW
-            && seen.ordinary_energy().is_some_and(|it| fall * it < few * self.energy)
+        let now = seen.of_average(seen.energies.peak);
+        let has_spread = |energy| fall * energy < few * self.energy && energy > few * now;
+        fall > FALL_OF_A_FEW && seen.ordinary_energy().is_some_and(has_spread)
     }
 
     /// 0.2.0 saved only a strain in this byte.

@@ -211,3 +211,19 @@ fn a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty() {
         }
     }
 }
+
+#[test]
+fn a_small_step_costs_a_tensor_of_unequal_rows_no_more_than_one_of_equal_rows() {
+    for (stale_above, small) in [("inf", 3e-3), ("inf", 1e-6), ("16", 3e-3), ("16", 1e-6)] {
+        let [equal, unequal] = [0.0, -0.5].map(|power| {
+            let mut ring = ring_of_4(&[64, 256], stale_above);
+            let lens = [vec![1.0; 39], vec![small]].concat().repeat(3).into_iter().map(|size| {
+                let gradients = ring.gradients(|_, at| size * ((1 + at / 256) as f32).powf(power));
+                ring.step(&gradients).unwrap();
+                ring.result_len as f64
+            });
+            lens.sum::<f64>()
+        });
+        assert!(unequal < 1.2 * equal, "{unequal} bytes for {equal}: {small}, {stale_above}");
+    }
+}

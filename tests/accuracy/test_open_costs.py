@@ -40,3 +40,11 @@ def test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits(job, tiny):
     steady = sum(bytes_of_a_step(job, rings) for _ in range(50))
     sizes = [1e-6 if step in tiny else 1 for step in range(50)]
     assert sum(bytes_of_a_step(job, rings, size) for size in sizes) < 4 * steady
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many of them travel as float32")
+def test_steps_of_widely_scattered_sizes_cost_little_more_than_8_bits(job):
+    rings = job.found(2, SHAPES, bits=2, tuning={"stale_above": 16})
+    sizes = np.random.default_rng(0).lognormal(sigma=2, size=300).tolist()
+    sent = [bytes_of_a_step(job, rings, size) for size in sizes]
+    assert 8 * np.mean(sent[100:]) / np.prod(SHAPES["weight"]) < 10.5

@@ -107,10 +107,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [a stream that is not read ahead ends unflushed](bugs/a-stream-that-is-not-read-ahead-ends-unflushed.md) | Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own | promise | known | **open**: Reading ahead was undone for these scripts. Later epochs of like length are flushed; xfail `test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead` |
 | [a leaver cannot return with another flag](bugs/a-second-command-enters-the-first-job.md) | A ranked worker that has left a job of `join` cannot return to it by another command line | promise | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since it cannot be told from a shell's next command; xfail `test_a_leaver_returns_by_another_command` |
-| [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
+| [a dip costs 16 float32 steps](bugs/a-dip-costs-16-float32-steps.md) | Under `join`, the return from one tiny step travels as float32 for 16 | promise | caused by a fix | **partly**: `the_return_from_one_tiny_step_is_no_rise`. Left: deep dips within 16 steps of each other, or within about 32 after one such pair; xfail `test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits` |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a gans epoch checkpoint followed no flush](bugs/a-gans-epoch-checkpoint-followed-no-flush.md) | Under Lightning, a GAN's checkpoint at an epoch's end followed no flush | promise | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_two_sums_in_a_batch`. Left: a last batch with more sums than any before it; xfail: case `lightning_with_a_second_sum_in_the_last_batch_alone` |
 | [a hang among abstainers costs a timeout](bugs/steps-with-no-member-run-away.md) | Once all others have abstained for three steps, a hung script costs `step_timeout`, whatever `straggler_wait` says | promise | caused by a fix | **open**: It looks like a late gradient, and to skip those ran the steps away; xfail `test_a_hung_script_is_skipped_though_all_have_abstained_for_three_steps` |
+| [scattered sizes stay outliers](bugs/scattered-sizes-stay-outliers.md) | Steps of widely scattered sizes often travel as float32, and under PyTorch more of their residuals are written off, aloud | promise | caused by a fix | **open**: Not traced; xfail `test_steps_of_widely_scattered_sizes_cost_little_more_than_8_bits`, which shows the bytes only |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
@@ -504,6 +505,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a failure blames an empty seat](bugs/a-failure-blames-an-empty-seat.md) | The agents blame an empty seat for a failure, and name no host | promise | new | **fixed**: `test_a_failure_blames_no_empty_seat` |
 | [the doctor counts one replica](bugs/the-doctor-counts-one-replica.md) | The doctor counts the memory of one replica, where a host has several | promise | new | **fixed**: `test_all_of_a_hosts_replicas_are_counted` |
 | [a checkpoint is exact before a drop is listed](bugs/a-dropped-residual-is-listed-late.md) | After a flush that dropped part of a residual, `state_dict()` says `exact` and `write_offs` has yet to list it | promise | new | **fixed**: `test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact` |
+| [unequal rows pass for a few blocks](bugs/unequal-rows-pass-for-a-few-blocks.md) | In a tensor of unequal rows, the return from one small step travels as float32 | promise | caused by a fix | **fixed**: `a_small_step_costs_a_tensor_of_unequal_rows_no_more_than_one_of_equal_rows` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
 | [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, raise_signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -129,6 +130,24 @@ class Draining(Compressed):
 def test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual(launch):
     crew = launch(Draining).ends(0, 0, 128 + SIGTERM)
     assert "written off" not in crew.output()
+
+
+class Averaging(Compressed):
+    steps, options = 10, Draining.options
+    faults = [("w2", "loss", 4, SIGTERM)]
+
+    def make_state(self):
+        requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+        held = {"mean": torch.zeros(2)}
+        average = SimpleNamespace(state_dict=held.copy, load_state_dict=held.update)
+        return super().make_state() | {"average": average}
+
+
+@pytest.mark.parametrize("period", [5, 7])
+def test_a_drain_next_to_a_periodic_save_of_an_objects_tensors_loses_no_residual(launch, period):
+    crew = launch(variant(Averaging, options=Averaging.options | {"save_every": period}))
+    output = crew.ends(0, 0, 128 + SIGTERM).output()
+    assert "written off" not in output and "w2 evicted" not in output
 
 
 @is_open("a-flush-in-an-evaluation-is-lost")

@@ -38,7 +38,17 @@ def test_an_undeclared_scheduler_that_steps_seldom_resumes_or_is_refused(launch)
 
 
 @pytest.mark.parametrize(
-    "way", ["declared", "nested", "wrapped", "told", "exponential", "idle", "another optimizer's"]
+    "way",
+    [
+        "declared",
+        "nested",
+        "wrapped",
+        "owned",
+        "told",
+        "exponential",
+        "idle",
+        "another optimizer's",
+    ],
 )
 def test_a_scheduler_that_loses_nothing_is_not_refused(way):
     optimizer, other = (torch.optim.SGD([torch.zeros(1)], 1.0) for _ in range(2))
@@ -48,6 +58,7 @@ def test_a_scheduler_that_loses_nothing_is_not_refused(way):
         "declared": (inner, lambda: inner.step()),
         "nested": (outer, lambda: outer.step()),
         "wrapped": (SimpleNamespace(state_dict=inner.state_dict), lambda: inner.step()),
+        "owned": (SimpleNamespace(state_dict=dict, inner=inner), lambda: inner.step()),
         "told": ({}, lambda: inner.step(1)),
         "exponential": ({}, lambda: exponential.step()),
         "idle": ({}, tuple),

@@ -260,6 +260,7 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
+        course.teller = None
         if is_due(self._recipe.save_every, step, course.step) and course.pause_at is None:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
@@ -269,7 +270,6 @@ class Rounds:
         course.round += 1
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
-        course.teller = None
         if self._checkpoints.is_due and not self._ending:
             self._begin_save(exchange, notes)
         if course.owes_flush:
@@ -324,11 +324,20 @@ class Rounds:
             course.owes_flush = can_flush
             self._checkpoints.want()
         if course.pause_at is None and may_leave and not self._machine.is_done:
-            exchange.abandon()
-            # A leaver's flush has all workers' residuals, and only an update can take them.
-            if self._purpose == "training" or ring.bits == 32:
-                ring.leave(_SECONDS_TO_LEAVE)
-            raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
+            self._try_to_leave(exchange)
+
+    def _try_to_leave(self, exchange: Exchange) -> None:
+        """Its flush, in the round after next, has all residuals. Only an update can take them."""
+        ring, step = exchange.ring, self._course.step
+        is_training = self._purpose == "training"
+        saves_next = is_due(self._recipe.save_every, step, step + 1)
+        will_tell = saves_next and self._machine.state.has_loose_tensors
+        if ring.bits < 32 and is_training and will_tell and not self._checkpoints.is_due:
+            return  # The flush would fall in the teller's round.
+        exchange.abandon()
+        if is_training or ring.bits == 32:
+            ring.leave(_SECONDS_TO_LEAVE)
+        raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
 
     def _follow_saves(self, news: News) -> None:
         course = self._course

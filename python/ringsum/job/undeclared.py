@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 from unittest.mock import patch
 
+from torch.nn import Module
 from torch.optim.lr_scheduler import ExponentialLR, LRScheduler
 
 from ringsum.job.errors import JobError
@@ -38,8 +39,10 @@ def _schedulers_of(recipe: Recipe) -> list[LRScheduler]:
 
 
 def _is_saved(scheduler: LRScheduler, objects: Mapping[str, Any]) -> bool:
-    """Its place shows in the state, if only as a part of another object's."""
-    if any(each is scheduler for each in objects.values()):
+    """Its place shows in the state, or it belongs to an object whose own load may place it."""
+    owners = (each for each in objects.values() if not isinstance(each, Module))
+    owned = (part for each in owners for part in getattr(each, "__dict__", {}).values())
+    if any(each is scheduler for each in (*objects.values(), *owned)):
         return True
     before = repr([encoded(*item)[0] for item in objects.items()])
     with patch.object(scheduler, "last_epoch", scheduler.last_epoch + 1):

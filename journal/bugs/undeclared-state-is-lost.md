@@ -19,6 +19,6 @@ No resume is refused, and a drill runs on, to show what differs.
 
 **Still open** for a scheduler that the first update does not step, for any other variable, and for `join`. A counter cannot be told from a cache. `ringsum drill` finds such state.
 
-**Cost.** One pass over Python's objects, in a new job's first step. An undeclared scheduler that the script places by other means, such as a `LambdaLR` that reads `job.step`, must now be declared.
+**Cost.** One pass over Python's objects, in a new job's first step. An undeclared scheduler that the script places by other means, such as a `LambdaLR` that reads `job.step`, must now be declared. So must one whose state the script copies into a declared dict.
 
 **Test.** `test_an_undeclared_scheduler_is_refused_in_the_first_step`, `test_a_scheduler_that_loses_nothing_is_not_refused`. `test_an_undeclared_scheduler_that_steps_seldom_resumes_or_is_refused` is expected to fail.

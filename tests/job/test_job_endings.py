@@ -134,7 +134,10 @@ def test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual(la
 
 class Averaging(Compressed):
     steps, options = 10, Draining.options
-    faults = [("w2", "loss", 4, SIGTERM)]
+
+    def at(self, place):
+        if (self.name, place, self.job.step) == ("w2", "loss", 4) and self.once("drain"):
+            raise_signal(SIGTERM)  # Its handler runs before this returns.
 
     def make_state(self):
         requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
@@ -148,6 +151,13 @@ def test_a_drain_next_to_a_periodic_save_of_an_objects_tensors_loses_no_residual
     crew = launch(variant(Averaging, options=Averaging.options | {"save_every": period}))
     output = crew.ends(0, 0, 128 + SIGTERM).output()
     assert "written off" not in output and "w2 evicted" not in output
+
+
+@is_open("a-saves-extra-round-took-a-flush")
+def test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual(launch):
+    crew = launch(variant(Averaging, add_tasks=lambda self: self.job.every(self.job.save, steps=7)))
+    given(crew.codes() == [0, 0, 128 + SIGTERM], crew.output())
+    assert "written off" not in crew.output()
 
 
 @is_open("a-flush-in-an-evaluation-is-lost")

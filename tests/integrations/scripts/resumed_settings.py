@@ -1,6 +1,7 @@
 """Each resumes from all of its checkpoints, with new objects, and expects the unbroken run."""
 
 import sys
+from itertools import chain
 from pathlib import Path
 
 import lightning
@@ -12,7 +13,7 @@ from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader
 
 
-def train(first, seed, looks=False, read=iter, **settings):
+def train(first, seed, looks=False, look=iter, read=iter, **settings):
     torch.manual_seed(seed)
     accelerator = Accelerator(cpu=True, ringsum={"bits": 32}, **settings)
     net = torch.nn.Linear(1, 1)
@@ -24,7 +25,7 @@ def train(first, seed, looks=False, read=iter, **settings):
     seen = []
     for _ in loader.epochs(2):
         if looks:
-            assert next(read(loader), None) is not None
+            assert next(look(loader), None) is not None
         for batch in read(loader):
             seen.append([batch.tolist(), torch.rand(1).item()])
             accelerator.backward(model(batch[:, None].float()).mean())
@@ -62,7 +63,21 @@ def accelerate_with_a_look_that_a_resume_leaves_out():
 
 
 def accelerate_with_one_wrapper_for_a_look_and_the_training():
-    compare_loops(first_looks=True, later_look=True, read=lambda loader: (x for x in loader))
+    compare_loops(first_looks=True, later_look=True, look=wrapped, read=wrapped)
+
+
+def accelerate_with_a_resume_that_trains_on_the_line_of_a_look():
+    assert len(train(0, 0, looks=True, look=wrapped)) == 6
+    assert len(train(3, 0, read=wrapped)) == 3
+
+
+def accelerate_with_a_look_that_needs_no_batch():
+    for first in 0, 3:
+        assert len(train(first, 0, looks=True, look=lambda x: chain(x, [0]))) == 6 - first
+
+
+def wrapped(loader):
+    yield from loader
 
 
 class Plain(lightning.LightningModule):

@@ -6,10 +6,10 @@
 
 **Cause.** PyTorch's load keeps the tensors that it is given, so each later update also changes `best`. Each object was packed alone, so a worker that had loaded the state had two tensors where the others had one. A `state_dict()` that is kept without a copy has the same ties.
 
-**Fix.** The state lists the tensors of a dict, a list or a script's own object that are a module's or an optimizer's too, and a load ties them again (`job/ties.py`). Cloning in the optimizer's load would be shorter, but a second return to `best` would then differ from a plain PyTorch loop's. A checkpoint of 0.2.0 has no such list, and loads untied as before. An object whose own load copies its tensors cannot be tied again.
+**Fix.** The state lists the tensors of a dict, a list or a script's own object that are a module's or an optimizer's too, and a load ties them again (`job/ties.py`). Cloning in the optimizer's load would be shorter, but a second return to `best` would then differ from a plain PyTorch loop's. A checkpoint of 0.2.0 has no such list, and loads untied as before.
 
-**Cost.** Nothing in a step. A save walks the declared objects once more, and the model and optimizers too if those objects hold tensors. An object whose ties a load has broken is loaded twice.
+**Cost.** Nothing in a step. A save walks the declared objects once more, and the model and optimizers too if those objects hold tensors.
 
 **Test.** `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`.
 
-**Left:** an object whose own load copies its tensors; xfail `test_an_object_that_copies_what_it_loads_is_still_tied`.
+**Left:** an object whose `state_dict` makes new views, as by `detach()`; xfail: case `views` of `test_an_object_that_makes_new_tensors_is_still_tied`.

@@ -9,6 +9,7 @@ from typing import Any
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from ringsum.torch import private
 from ringsum.torch.states import form_of, load_into, mutable_parts, rooms_of, state_of
 from ringsum.torch.trees import Keys, dense_parts, memory_of, with_parts
 
@@ -26,17 +27,21 @@ def ties_among(objects: Mapping[str, Any]) -> dict[Keys, Keys]:
 
 
 def tie_again(objects: Mapping[str, Any], ties: Mapping[Keys, Keys]) -> None:
-    """After a load. An object whose ties have held is left alone."""
+    """After a load. A tensor is pointed at its owner's memory, since a variable may name it too."""
     owned = _owned(objects) if ties else {}
+    owners = {*map(id, owned.values())}
     for name in sorted(objects.keys() & {at[0] for at in ties}):
-        state, parts = state_of(holder := objects[name]), {}
+        state, moments = state_of(holder := objects[name]), {}
         for at, part in dense_parts(state):
-            own: Any = owned.get(ties.get((name, *at), ()))
-            if form_of(own) == form_of(part) and memory_of(own) != memory_of(part):
-                parts[at] = own.detach() if isinstance(own, nn.Parameter) else own
-        if parts:
-            homes = {at: home for at, home in mutable_parts(holder) if at not in parts}
-            load_into(holder, with_parts(state, parts), homes)
+            own: Any = owned.get(keys := ties.get((name, *at), ()))
+            if form_of(own) == form_of(part) and id(part) not in owners:
+                private.local(part).data = private.local(own).detach()
+                if isinstance(objects[keys[0]], Optimizer):
+                    moments[at] = own
+        if moments and not hasattr(holder, "state_dict"):
+            # An optimizer gives out the very same tensors, and a header says where one recurs.
+            homes = {at: home for at, home in mutable_parts(holder) if at not in moments}
+            load_into(holder, with_parts(state, moments), homes)
 
 
 def _owned(objects: Mapping[str, Any]) -> dict[Keys, Any]:

@@ -64,9 +64,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the sample cuts a streaming cache](bugs/the-sample-cuts-a-streaming-cache.md) | Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items | wrong | caused by a fix | **partly**: Undone for evaluations, `test_a_launch_leaves_no_part_of_a_shard_in_a_cache_that_a_stream_fills_as_it_yields`. Left: one shard of a training stream, as in 0.2.0; xfail: that test's case `training` |
 | [a restart spoils the majoritys check](bugs/a-copy-spoils-the-majoritys-check.md) | After a restart or with `same_start`, joiners accuse healthy members, and can take a minority's flipped bit | wrong | caused by a fix | **partly**: `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy`. Left: a copy straight after a discard that half of the members have not heard of; xfail `test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard` |
 | [a finished jobs rerun fails](bugs/a-finished-jobs-rerun-fails.md) | The rerun for an export has fewer workers, so a finished job is refused or trains on | wrong | caused by a fix | **partly**: `test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none`. Left: the resume after code 75, if it has fewer hosts; xfail `test_an_ended_job_is_not_resumed_with_another_world_size` |
-| [a load unties the best state from its optimizer](bugs/a-load-unties-the-best-state-from-its-optimizer.md) | A load untied a script's best state from its optimizer | wrong | new | **partly**: `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`. Left: an object whose own load copies its tensors; xfail `test_an_object_that_copies_what_it_loads_is_still_tied` |
+| [a load unties the best state from its optimizer](bugs/a-load-unties-the-best-state-from-its-optimizer.md) | A load untied a script's best state from its optimizer | wrong | new | **partly**: `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`. Left: an object whose `state_dict` makes new views; xfail: case `views` of `test_an_object_that_makes_new_tensors_is_still_tied` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: A fix stopped some loops for good, and was undone; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
 | [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **partly**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions`. Left: a copy of a `state_dict` that the script keeps; xfail `test_a_copy_of_a_state_dict_keeps_the_layers_versions` |
+| [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch makes a resume from an epoch's last step fail, or train that epoch again | wrong | new | **open**: A record of the lines that looked was undone, since it could repeat an epoch in silence; xfail `test_a_look_that_needs_no_batch_repeats_no_epoch`, and two cases of `test_a_script_ends_alike_from_each_of_its_checkpoints` |
+| [a copy into a swapped in average](bugs/a-copy-into-a-swapped-in-average.md) | A worker that takes a copy while its average is swapped in mixes it with the weights | wrong | new | **open**: Not tried, and seen only within one process; xfail `test_a_copy_parts_an_average_that_is_no_longer_swapped_in` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -92,7 +94,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
-| [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch failed every resume from an epoch's last step | crash | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, the cases that begin with `accelerate_with_a_look`. Left: a look through the same wrapper as the training; xfail: case `accelerate_with_one_wrapper_for_a_look_and_the_training` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -337,6 +338,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an overflow stops a GAN that freezes](bugs/an-overflow-stopped-training-for-good.md) | In a GAN that freezes each network in turn, one overflow has every later update skipped | wrong | caused by a fix | **fixed**: `test_a_gan_that_freezes_each_network_in_turn_trains_on` |
 | [the hook sums a former bucket](bugs/the-hook-summed-a-former-bucket.md) | With a sparse gradient and two types of parameter, the hook leaves a refused step unsummed, and drops earlier passes | wrong | caused by a fix | **fixed**: `a_sparse_bucket_may_take_the_number_of_a_dense_one` |
 | [an abstainer hears that it counted](bugs/an-abstainer-hears-that-it-counted.md) | `StaleGradient.counted` is true for a call that had no gradient | wrong | new | **fixed**: `a_caller_that_abstained_is_not_told_that_its_gradient_has_counted` |
+| [tying again replaced a scripts tensors](bugs/tying-again-replaced-a-scripts-tensors.md) | Tying a state again replaced a script's tensors, and loaded its objects twice | wrong | caused by a fix | **fixed**: `test_a_declared_average_is_still_the_scripts_after_a_load_while_it_was_swapped_in`, `test_a_tied_object_is_not_handed_its_own_set_to_load` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |

@@ -17,6 +17,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **partly**: `shards_are_counted_in_archives_and_plain_pickles`, `a_function_that_saves_one_processs_local_tensors_fails`. Left: plain tensors that are converted or compressed, or an optimizer's alone; xfail `a_function_that_converts_one_processs_local_tensors_fails` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **partly**: As K30, with the same tests |
 | [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **partly**: `test_a_worker_that_is_signalled_in_an_evaluation_costs_no_others_residual`. Left: a drain or a pause just before an evaluation or a tagged save; xfail `test_a_pause_just_before_an_evaluation_loses_no_residual` |
+| [a saves extra round takes a flush](bugs/a-saves-extra-round-took-a-flush.md) | A drain next to a save writes off residuals, if a script's own object has tensors | loss | caused by a fix | **partly**: `test_a_drain_next_to_a_periodic_save_of_an_objects_tensors_loses_no_residual`. Left: a save that is asked for or retried in the round before a flush, aloud; xfail `test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual` |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
 | [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which some length must stay, and a spike in a tensor's first step; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step`. Also a deep dip's second step; xfail `test_under_join_the_second_of_two_tiny_steps_takes_no_old_error` |
@@ -434,6 +435,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a bucket without delete never resumes](bugs/a-bucket-without-delete-never-resumes.md) | With S3 keys that cannot delete, a job saves and cannot resume | crash | new | **fixed**: `test_a_job_resumes_where_nothing_can_be_removed` |
 | [layers versions set a joiner apart](bugs/layers-versions-set-a-joiner-apart.md) | A joiner differs, and residuals are written off, once a task moves a `state_dict` from an object to a dict | crash | caused by a fix | **fixed**: `test_a_state_dict_that_has_passed_through_a_load_is_described_as_before` |
 | [a pruned export is taken for a shard](bugs/a-pruned-export-was-taken-for-a-shard.md) | Under `fully_shard`, a save of whole weights fails if the function has changed a few of their values | crash | caused by a fix | **fixed**: `whole_weights_with_a_few_values_changed_are_saved` |
+| [a declared objects scheduler is refused](bugs/a-declared-objects-scheduler-was-refused.md) | A new job is refused for a scheduler that a declared object places as it loads | crash | caused by a fix | **fixed**: `test_a_scheduler_that_loses_nothing_is_not_refused`, case `owned` |
 | [a refusal at save](bugs/a-refused-pass-put-a-flush-past-its-checkpoint.md) | A resume from a flushed step whose last pass was refused is not bit for bit | promise | new | **fixed**: `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`, `test_a_resume_is_exact_though_all_of_the_saving_step_was_refused` |
 | [a table with a penalty goes to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) | A table with a penalty, looked up in some steps only, travels at 8 bits | promise | caused by a fix | **fixed**: `a_few_large_rows_in_some_steps_do_not_widen_a_table_that_has_a_penalty` |
 | [K101](bugs/a-shared-object-is-compared-for-each-item.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **fixed**: `test_an_object_that_all_items_share_is_read_only_a_few_times` |

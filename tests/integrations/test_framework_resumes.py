@@ -187,6 +187,34 @@ def test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short(stops_early,
     assert_ends_alike(ours, stock)
 
 
+def evaluations_after_a_kill(folder, more):
+    """The steps that Trainer's history has one for. The kill comes after the first epoch's."""
+    more = BY_STEPS["transformers"] | {"save_steps": 4, "max_steps": 8} | more
+    job = swept("transformers", folder, more=more, stops=[("SIGKILL", 6)])
+    given(len(job.codes) == 2, "it is killed")
+    return [step for step, _ in job.succeeded().recorded("score")[0]]
+
+
+def test_an_owed_evaluation_takes_the_place_of_eval_on_start(tmp_path):
+    more = {"eval_on_start": True, "stops early": True}
+    assert evaluations_after_a_kill(tmp_path, more) == [0, 4, 8]
+
+
+@is_open("eval-on-start-stops-a-resume-early")
+def test_eval_on_start_does_not_stop_a_resume_whose_step_has_been_evaluated(tmp_path):
+    more = {"eval_on_start": True, "stops early": True, "save_strategy": "epoch"}
+    assert evaluations_after_a_kill(tmp_path, more)[-1] == 8
+
+
+@is_open("a-kill-in-an-epochs-evaluation-skips-it")
+def test_trainer_owes_an_evaluation_to_a_callback_that_follows_the_epoch(tmp_path):
+    assert evaluations_after_a_kill(tmp_path, {"counts steps": True}) == [4, 8]
+
+
+def test_trainer_resumes_with_a_callback_whose_evaluation_needs_the_epochs_start(tmp_path):
+    assert evaluations_after_a_kill(tmp_path, {"counts steps": True})[-1] == 8
+
+
 @pytest.mark.parametrize(
     "framework",
     [

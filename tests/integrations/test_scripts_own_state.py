@@ -32,6 +32,8 @@ def failing(case, reason):
         "APlateauSchedulerAfterAnEpochsLastBatch",
         "APlateauSchedulerAfterAValidation",
         "AnEarlyStopByTheTrainingsMean",
+        "ASaveBeforeAPlateauSchedulersMetric",
+        failing("AValidationAfterStepsThatItNeeds", "the resume validates before any step"),
         failing("AnEpochsOwnEndAfterItsLastBatch", "that hook may need what the steps gathered"),
         failing("ListedBatchesBesideOtherState", "set_epoch might wipe a place that it has loaded"),
         failing("AnOrderThatIsFixedBeforeTheFit", "nothing shows that the script has told it"),

@@ -16,6 +16,8 @@ class PlateauSteps:
         self._counts: dict[int, int] = {}
         """By its index, the steps that each scheduler had made as its next became due."""
         self._loaded: dict[int, float] = {}
+        self._used: dict[str, torch.Tensor] = {}
+        """The metrics as the last steps had them. A save may come before they are logged anew."""
 
     def expect(self) -> None:
         """After an epoch's last batch, and before its end."""
@@ -31,6 +33,8 @@ class PlateauSteps:
         }
 
     def forget(self) -> None:
+        if self._counts:
+            self._used = dict(self._trainer._logger_connector._callback_metrics)
         self._counts = {}
 
     def state_dict(self) -> dict[int, float]:
@@ -38,8 +42,10 @@ class PlateauSteps:
         due, metrics = dict(self._loaded), self._trainer._logger_connector._callback_metrics
         for index, count in self._counts.items():
             config = self._trainer.lr_scheduler_configs[index]
-            if config.scheduler.last_epoch == count and config.monitor in metrics:
-                due[index] = float(metrics[config.monitor])
+            metric = metrics.get(config.monitor)
+            is_new = metric is not None and metric is not self._used.get(config.monitor)
+            if config.scheduler.last_epoch == count and is_new:
+                due[index] = float(metric)
         return due
 
     def load_state_dict(self, due: Mapping[int, float]) -> None:

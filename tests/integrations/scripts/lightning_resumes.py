@@ -262,6 +262,23 @@ class AnEpochsOwnEndAfterItsLastBatch(APlateauSchedulerAfterAnEpochsLastBatch):
         pass
 
 
+class AValidationAfterStepsThatItNeeds(APlateauSchedulerAfterAnEpochsLastBatch):
+    def on_validation_epoch_end(self):
+        assert self.seen or self.trainer.sanity_checking
+
+
+class ASaveBeforeAPlateauSchedulersMetric(APlateauScheduler):
+    saving = (("every_n_epochs", 0),)
+
+    def on_train_epoch_end(self):
+        folder = self.trainer.checkpoint_callback.dirpath
+        self.trainer.save_checkpoint(f"{folder}/{self.global_step}.ckpt")
+        self.log("falling", 1 / self.global_step)
+
+    def configure_optimizers(self):
+        return super().configure_optimizers() | {"monitor": "falling"}
+
+
 class AnEarlyStopByTheTrainingsMean(Script):
     saving, Source = (("every_n_train_steps", 4),), BatchesThatSetEpochLists.Source
 

@@ -34,7 +34,16 @@ class Own(Trainer):
         return super().training_step(model, batch, *args)
 
 
-stops_early = options.more.pop("stops early", False)
+class CountingSteps(transformers.TrainerCallback):
+    def on_epoch_begin(self, args, state, control, **_):
+        self.first = state.global_step
+
+    def on_evaluate(self, args, state, control, **_):
+        print("steps in this epoch:", state.global_step - self.first)
+
+
+callbacks = [transformers.EarlyStoppingCallback()] * options.more.pop("stops early", False)
+callbacks += [CountingSteps()] * options.more.pop("counts steps", False)
 settings = {
     "use_cpu": True,
     "max_steps": swept.EPOCHS * swept.STEPS,
@@ -56,7 +65,7 @@ trainer = Own(
     train_dataset=swept.TRAINING,
     eval_dataset=swept.HELD_OUT,
     optimizers=(swept.optimizer(model), None),
-    callbacks=[transformers.EarlyStoppingCallback()] * stops_early,
+    callbacks=callbacks,
     **trial.keywords,
 )
 trainer.train(get_last_checkpoint("out") if Path("out").exists() else None)

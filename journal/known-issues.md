@@ -37,13 +37,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`, `test_no_item_counts_that_sigterm_has_cut_short_in_the_worker`. Left: an item of a loader's decoder that sets its own action for SIGTERM; xfail `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` |
 | [a frameworks resume at another size](bugs/a-frameworks-resume-at-another-size.md) | A framework's resume inside an epoch, on another number of workers, repeats and misses samples | wrong | known | **partly**: `test_a_shuffled_epoch_ends_whole_on_fewer_workers`. Left: streams, a script's own samplers, and Trainer (xfail: that test's case `transformers`) |
 | [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **partly**: `test_a_resume_finds_an_order_that_a_modules_own_generator_drew`. Left, with a warning: a list that is shuffled in place, and a helper function's generator; xfail `test_a_resume_finds_an_order_that_each_pass_shuffles_in_place` |
-| [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **partly**: `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation`, `test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short`. Left: Trainer's `on_epoch_end`, and Lightning in 2.4, with the script's own `on_train_epoch_end`, or with a monitored mean of the training; xfail `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AnEpochsOwnEndAfterItsLastBatch` |
+| [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **partly**: `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation`, `test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short`. Left: Trainer's `on_epoch_end`, Trainer with a callback that follows both steps and evaluations, and Lightning in 2.4, with the script's own `on_train_epoch_end`, or with a monitored mean of the training; xfail `test_trainer_owes_an_evaluation_to_a_callback_that_follows_the_epoch`, and `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AnEpochsOwnEndAfterItsLastBatch` |
 | [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | Lightning 2.4 resumed otherwise than an unbroken run | wrong | new | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, under `make oldest-frameworks`. Left: 2.4 runs a resumed epoch's `on_train_epoch_start` again, so the case `lightning stream saving` is expected to fail there. So is `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch`, since a save in a resume's `on_train_start` seems to be from between two epochs |
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **partly**: `test_the_reported_error_has_the_right_size_when_noise_is_most_of_a_sum`. Left: a true 2.7 reads as 17, where it read 1,000, and one far above 10 reads too low; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; xfail `test_the_first_copy_fills_a_shared_tensor_that_differs` |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Lightning overrode the script's `set_epoch` | wrong | caused by a fix | **partly**: `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends`. Left: A single call before the fit is not seen, if its number is 0 or the stream does not show it. The case `AnOrderThatIsFixedBeforeTheFit` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail |
 | [lightning time limit drops an epoch](bugs/lightnings-time-limit-dropped-an-epochs-rest.md) | Lightning's time limit dropped the rest of an epoch | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AStopInsideAnEpoch`. Left: With a stream or a hook for an epoch's start or end, only `resume_in_epoch=True` does so, and the default warns. The end would run twice, and might step a schedule twice. The case `AStopBeforeAnEpochsOwnEnd` is expected to fail |
-| [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, the cases that begin with `APlateauScheduler`. Left: a subclass of that scheduler, a monitored mean of the training, and an epoch's end that a resume skips. The case `AnEpochsOwnEndAfterItsLastBatch` is expected to fail |
+| [lightning resumed epoch skips a plateau scheduler](bugs/a-resumed-epoch-skipped-a-plateau-scheduler.md) | Lightning's resumed epoch did not step a plateau scheduler | wrong | new | **partly**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, the cases that begin with `APlateauScheduler`. Left: a subclass of that scheduler, a monitored mean of the training, a save that precedes its metric, and an epoch's end that a resume skips. The case `AnEpochsOwnEndAfterItsLastBatch` is expected to fail |
 | [accelerate resume mistakes the stage](bugs/accelerates-resume-mistook-the-stage.md) | Accelerate's resume gave a second stage's place to the first | wrong | new | **partly**: `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `two_stages`. Left: Loops with the same `n` cannot be told apart, and get a warning. The case `two_like_stages` is expected to fail |
 | [accelerate resume restarts a zipped loader](bugs/accelerates-resume-restarts-a-zipped-loader.md) | Accelerate's resume restarts a second loader that is zipped with the first | wrong | new | **open**: It now warns, and zipping both loaders' `epochs()` is exact; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_zipped_loader` |
 | [accelerate resume loses a prefetched batch](bugs/accelerates-resume-loses-a-prefetched-batch.md) | Accelerate's resume loses the batch that a script's prefetcher holds | wrong | new | **open**: No fix was built; xfail `test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did`, case `a_prefetcher` |
@@ -70,6 +70,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **partly**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions`. Left: a copy of a `state_dict` that the script keeps; xfail `test_a_copy_of_a_state_dict_keeps_the_layers_versions` |
 | [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch makes a resume from an epoch's last step fail, or train that epoch again | wrong | new | **open**: A record of the lines that looked was undone, since it could repeat an epoch in silence; xfail `test_a_look_that_needs_no_batch_repeats_no_epoch`, and two cases of `test_a_script_ends_alike_from_each_of_its_checkpoints` |
 | [a copy into a swapped in average](bugs/a-copy-into-a-swapped-in-average.md) | A worker that takes a copy while its average is swapped in mixes it with the weights | wrong | new | **open**: Not tried, and seen only within one process; xfail `test_a_copy_parts_an_average_that_is_no_longer_swapped_in` |
+| [eval on start stops a resume early](bugs/eval-on-start-stops-a-resume-early.md) | With `eval_on_start`, Trainer's resume makes one more evaluation, which counts towards an early stop | wrong | new | **partly**: `test_an_owed_evaluation_takes_the_place_of_eval_on_start`, for the part that a fix caused. Left: any checkpoint that owes no evaluation; xfail `test_eval_on_start_does_not_stop_a_resume_whose_step_has_been_evaluated` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -95,6 +96,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a retry and a restart together](bugs/an-unclosed-ring-lets-a-restart-in.md) | A restart is refused once the others have dropped their rings after an error, and joined again | crash | caused by a fix | **open**: Kept as the cost of that fix, with an upgrade step, since the old bug gave wrong sums; xfail `test_a_restart_joins_workers_that_have_dropped_their_rings_and_begun_again` |
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
+| [an owed evaluation lacks its epoch](bugs/an-owed-evaluation-lacks-its-epoch.md) | A resume's owed evaluation fails every restart if its hooks need the epoch's steps | crash | caused by a fix | **partly**: `test_trainer_resumes_with_a_callback_whose_evaluation_needs_the_epochs_start`. Left: Lightning, and a subclass of Trainer; xfail `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AValidationAfterStepsThatItNeeds` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -340,6 +342,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the hook sums a former bucket](bugs/the-hook-summed-a-former-bucket.md) | With a sparse gradient and two types of parameter, the hook leaves a refused step unsummed, and drops earlier passes | wrong | caused by a fix | **fixed**: `a_sparse_bucket_may_take_the_number_of_a_dense_one` |
 | [an abstainer hears that it counted](bugs/an-abstainer-hears-that-it-counted.md) | `StaleGradient.counted` is true for a call that had no gradient | wrong | new | **fixed**: `a_caller_that_abstained_is_not_told_that_its_gradient_has_counted` |
 | [tying again replaced a scripts tensors](bugs/tying-again-replaced-a-scripts-tensors.md) | Tying a state again replaced a script's tensors, and loaded its objects twice | wrong | caused by a fix | **fixed**: `test_a_declared_average_is_still_the_scripts_after_a_load_while_it_was_swapped_in`, `test_a_tied_object_is_not_handed_its_own_set_to_load` |
+| [a resume stepped on an old metric](bugs/a-resume-stepped-on-an-old-metric.md) | Lightning's resume stepped a plateau scheduler on the last epoch's metric | wrong | caused by a fix | **fixed**: `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `ASaveBeforeAPlateauSchedulersMetric` |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **no bug**: The secret is what makes a worker a member, and no promise guards a job from its members |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **fixed**: `a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret`. Against one who overhears, or reads etcd, the secret must still be random |
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |

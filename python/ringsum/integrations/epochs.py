@@ -3,9 +3,11 @@
 import logging
 import math
 import secrets
+import traceback
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -18,7 +20,13 @@ from torch.utils.data import RandomSampler
 from ringsum.core import files
 from ringsum.integrations import marks
 from ringsum.integrations.batches import OldPlace, old_place
-from ringsum.integrations.generators import Generators, State, held_generators, parts_of
+from ringsum.integrations.generators import (
+    Generators,
+    State,
+    held_generators,
+    keeping_globals,
+    parts_of,
+)
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes
 from ringsum.torch.data.old_states import is_unclear
@@ -35,8 +43,8 @@ _LEFT_OUT = (
     "epochs(%d). If you have lengthened that one, call loader.resume_at(its steps) before it"
 )
 _TRAINED_AGAIN = (
-    "the checkpoint had finished this epoch, and another pass now trains on it again. If the pass "
-    "before only looked at the data, put that one under torch.no_grad()"
+    "the checkpoint had finished this epoch, and another pass now trains on it again. If a pass "
+    "only looks at the data, give it a line of its own, under torch.no_grad()"
 )
 _NO_PLACE = (
     "prepared loader %d was read in training outside its epochs(), so it begins again. To keep "
@@ -83,6 +91,9 @@ class Epochs:
     _counts_itself = _is_read = _has_trained = False
     _reads_with_grad = False
     """If the checkpoint's pass did, a pass without gradients is not the one that resumes it."""
+    _readers: dict[Pass, str]
+    """The line of the script that read each pass of this epoch, up to the one that trains."""
+    _saved_looks: Sequence[str] = ()
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that it goes on from a state that was loaded before it."""
@@ -135,6 +146,12 @@ class Epochs:
             return Place(start.epoch + self._has_ended(), self.passes.mark_between())
         return Place(start.epoch, self._training.mark(max(0, self._training.given - unapplied)))
 
+    def looks(self) -> list[str]:
+        """For a checkpoint: the lines that only looked at the data before this epoch's training."""
+        if self._training is None or self._training not in self._readers:
+            return [*self._saved_looks]
+        return sorted({*self._readers.values()} - {self._readers[self._training]})
+
     def note_save(self, note: Path, token: str) -> None:
         """If the script goes on to the next epoch, that checkpoint is told that this one ended."""
         if self._training and self._has_ended() and not self._training.is_over:
@@ -146,6 +163,8 @@ class Epochs:
             if self._training and self._training.given == self._training.skipped:
                 logger.warning(_TRAINED_AGAIN)
             self._training = self._open[-1]
+        elif not self._training and self._latest and self._latest.given == self._latest.skipped:
+            logger.warning(_TRAINED_AGAIN)  # It was taken for a look, and given the whole epoch.
         self._training = self._training or self._latest
         self._has_trained |= self._is_read
         self._trains_unfollowed |= self._unfollowed > 0
@@ -184,6 +203,8 @@ class Epochs:
         self._latest = record
         if not self._training:
             self._reads_with_grad = torch.is_grad_enabled()
+            caller = traceback.extract_stack(limit=2)[0]
+            self._readers[record] = f"{caller.name}: {caller.line}"  # An edit moves its number.
         try:
             for batch in reading:
                 step = (record.given - 1) // GradientState().num_steps
@@ -194,7 +215,12 @@ class Epochs:
         finally:
             self._open.remove(record)
         if record.given == record.skipped:  # The checkpoint was from the epoch's last step.
-            self._training = self._training or record
+            if self._readers.get(record) in self._saved_looks:
+                with keeping_globals({}):  # The checkpoint has this look's draws already.
+                    head = [*islice(batches := begin(), 1)]
+                yield from chain(head, batches)
+            else:
+                self._training = self._training or record
 
     def _is_finished_stage(self, saved: Sequence[int]) -> bool:
         """A script may also leave out such loops by itself, and go straight to the checkpoint's."""
@@ -218,7 +244,7 @@ class Epochs:
                 files.sync(note)
 
     def _begin(self, start: Place) -> None:
-        self._undecided = ()
+        self._undecided, self._readers = (), {}
         self._start, self._loaded, self._training, self._latest = start, None, None, None
         if getattr(self.passes.loader, "next_iter_state", None):
             self.passes.loader.next_iter_state = None  # A StatefulDataLoader has loaded rank 0's.
@@ -324,6 +350,7 @@ def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
         "token": secrets.token_hex(8),
         "batch_sizes": [*map(_batch_size, loaders)],
         "reads_with_grad": [each._reads_with_grad for each in loaders],
+        "looks": [each.looks() for each in loaders],
         "loops": [[*(x._loaded.loops if x._loaded else x._loops)] for x in loaders],
         "unfollowed": [
             index for index, x in enumerate(loaders) if x._trains_unfollowed and x._unfollowed
@@ -370,6 +397,8 @@ def load(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> b
         loader.load_place(places[index] or unbegun if index < len(places) else _UNKNOWN)
     for loader, is_so in zip(loaders, saved.get("reads_with_grad", ()), strict=False):
         loader._reads_with_grad = is_so
+    for loader, looks in zip(loaders, saved.get("looks", ()), strict=False):
+        loader._saved_looks = looks
     return any(places)
 
 

@@ -1141,5 +1141,5 @@ Another check followed its five leads on real processes:
 - `StaleGradient.counted` was true for a call that had abstained. It repeated, and is [fixed](bugs/an-abstainer-hears-that-it-counted.md).
 - A `state_dict()` said `exact` before a dropped part of a residual was listed. It repeated, and is [fixed](bugs/a-dropped-residual-is-listed-late.md).
 - If every holder of the state calls `take_copy()` at once, the ring stands still past `step_timeout`. All then get `JoinError` at `join_timeout`.
-- Interrupts every 10 to 30 ms stalled 10 of 20 jobs, and one every 0.7 s none of 4. It repeated in 1 of 2, where a joiner failed since its donor was interrupted. A donor refuses for 10 s after that. It has no fix or test.
+- Interrupts every 10 to 30 ms stalled 10 of 20 jobs, and one every 0.7 s none of 4. It repeated in 1 of 2, where a joiner failed since its donor was interrupted. A donor refuses for 10 s after that. It is [open](bugs/an-interrupted-donor-fails-its-joiner.md).
 - Outside lockstep, with `straggler_wait=inf`, reset links changed later bits in one run. Two more runs, with 101 resets, did not.

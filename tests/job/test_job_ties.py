@@ -135,3 +135,14 @@ def test_a_copy_parts_an_average_that_is_no_longer_swapped_in():
     ours["model"].bias.data = ours["average"][0]
     copy(*states)
     assert ours["model"].bias.equal(theirs["model"].bias)
+
+
+@is_open("a-kept-parameter-comes-back-as-a-tensor")
+def test_a_parameter_that_a_list_has_gained_is_described_alike_after_a_copy():
+    objects = [{"model": torch.nn.Linear(2, 2), "kept": []} for _ in range(2)]
+    theirs, ours = map(State, objects)
+    objects[0]["kept"].append(objects[0]["model"].weight)
+    copy(theirs, ours)
+    for each in objects:
+        each["kept"].append(each["model"].weight)
+    assert ours.tensors()[0] == theirs.tensors()[0]

@@ -68,9 +68,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a load unties the best state from its optimizer](bugs/a-load-unties-the-best-state-from-its-optimizer.md) | A load untied a script's best state from its optimizer | wrong | new | **partly**: `test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do`. Left: an object whose `state_dict` makes new views; xfail: case `views` of `test_an_object_that_makes_new_tensors_is_still_tied` |
 | [an overflow drops earlier passes](bugs/a-scaler-missed-an-overflow.md) | After one optimizer's overflow, another that accumulates is applied without its earlier passes | wrong | new | **open**: A fix stopped some loops for good, and was undone; xfail `test_one_optimizers_overflow_leaves_another_all_its_passes_or_none` |
 | [an export loses the layers versions](bugs/an-export-loses-the-layers-versions.md) | An export or `load_checkpoint` lacks the layers' versions, so some load it as an old state | wrong | new | **partly**: `test_an_export_and_a_loaded_checkpoint_keep_the_layers_versions`. Left: a copy of a `state_dict` that the script keeps; xfail `test_a_copy_of_a_state_dict_keeps_the_layers_versions` |
-| [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch makes a resume from an epoch's last step fail, or train that epoch again | wrong | new | **open**: A record of the lines that looked was undone, since it could repeat an epoch in silence; xfail `test_a_look_that_needs_no_batch_repeats_no_epoch`, and two cases of `test_a_script_ends_alike_from_each_of_its_checkpoints` |
+| [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch makes a resume from an epoch's last step fail, or train that epoch again | wrong | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, the cases that begin with `accelerate_with_a_look`. Left: a look whose line was edited, or that has the training's wrapper or text; xfail: case `accelerate_with_one_wrapper_for_a_look_and_the_training` |
 | [a copy into a swapped in average](bugs/a-copy-into-a-swapped-in-average.md) | A worker that takes a copy while its average is swapped in mixes it with the weights | wrong | new | **open**: Not tried, and seen only within one process; xfail `test_a_copy_parts_an_average_that_is_no_longer_swapped_in` |
 | [eval on start stops a resume early](bugs/eval-on-start-stops-a-resume-early.md) | With `eval_on_start`, Trainer's resume makes one more evaluation, which counts towards an early stop | wrong | new | **partly**: `test_an_owed_evaluation_takes_the_place_of_eval_on_start`, for the part that a fix caused. Left: any checkpoint that owes no evaluation; xfail `test_eval_on_start_does_not_stop_a_resume_whose_step_has_been_evaluated` |
+| [a resume trains on the line of a look](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a resume from an epoch's last step repeats that epoch, with a warning, if it trains on a line that had only looked | wrong | caused by a fix | **open**: Undoing the fix brought back commoner bugs, so it stays; xfail `test_a_resume_that_trains_on_the_line_of_a_look_repeats_no_epoch` |
+| [a kept parameter comes back as a tensor](bugs/a-kept-parameter-comes-back-as-a-tensor.md) | A parameter that is appended to a list in a `Job`'s state is described differently after a copy | wrong | new | **open**: Not tried, and seen only within one process; xfail `test_a_parameter_that_a_list_has_gained_is_described_alike_after_a_copy` |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
 | [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **partly**: `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger`. Left: strangers can reach the store through which Gloo's and NCCL's groups meet on several machines, or on one with a secret and no `LOCAL_WORLD_SIZE`; xfail `test_the_integrations_store_admits_no_stranger_on_several_machines`, `test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback` |
 | [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **partly**: `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret`. Left: on loopback it asks for no password; xfail `test_the_status_page_names_no_worker_to_another_user_of_the_machine` |
@@ -97,6 +99,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a returning host is refused](bugs/a-returning-host-is-refused.md) | A rebooted host is refused if its command has a date or a temporary folder in it | crash | caused by a fix | **open**: Its fix mixed two stages, and was undone; xfail `test_a_host_may_return_after_a_reboot_with_another_date_in_its_command` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an owed evaluation lacks its epoch](bugs/an-owed-evaluation-lacks-its-epoch.md) | A resume's owed evaluation fails every restart if its hooks need the epoch's steps | crash | caused by a fix | **partly**: `test_trainer_resumes_with_a_callback_whose_evaluation_needs_the_epochs_start`. Left: Lightning, and a subclass of Trainer; xfail `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did`, case `AValidationAfterStepsThatItNeeds` |
+| [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |

@@ -15,9 +15,22 @@ A mixture of six experts under PyTorch, with one sharp gate for each batch, gave
 
 Length buckets took 12% more bytes, at the same loss. A mixture that routes each word did not change.
 
-**Cause.** [The rule for the usual size](../steps-of-unequal-size.md), but it was not traced to one part of it. There are two suspects.
-One step with cheap outliers clears the strain, so rises that keep coming are not seen as such. And a large step that travels as outliers does not take the residual that waits for it.
+**Cause.** The bytes of the log-normal case come from one part of [the rule for the usual size](../steps-of-unequal-size.md): `Peak::was_in_a_few_blocks`, which resets the peak and the strain.
+That it also causes the loss is likely, but was not shown.
 
-**Fix.** None was tried. The rule stays, since without it bursts give wrong sums under `join`, and a short spike loses residuals.
+**Fix.** None is in, since the tests were not run with any. These were tried, the mixture in one seed only. A dash is a run that passed its limit of 50 s on busy cores.
+
+| | log-normal, bits | mixture, bits | write-offs | loss |
+|---|--:|--:|--:|--:|
+| no change | 12.6 | - | - | - |
+| no dips | 12.6 | 9.34 | 9 | 4.0023 |
+| cheap outliers keep the strain | 12.6 | 9.23 | 9 | 4.0038 |
+| all outliers count as dear | 12.6 | 9.10 | 7 | 4.0041 |
+| the same, in widened tensors only | 12.6 | - | - | - |
+| a widened tensor's rise is usual at once | 10.9 | - | - | - |
+| no `was_in_a_few_blocks` | 9.3 | - | - | - |
+| near 712eff72: that, no dips, all dear, 4 steps' allowance | 9.5 | 7.52 | 1 | 3.9901 |
+
+The next thing to try is to skip `was_in_a_few_blocks` where `settings.writes_off()`.
 
 **Test.** `test_steps_of_widely_scattered_sizes_cost_little_more_than_8_bits` is expected to fail, and passes at 712eff72. No test shows the loss or the write-offs.

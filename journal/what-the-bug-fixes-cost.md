@@ -109,3 +109,19 @@ After the fixes to the launcher, the ring, slow swings and `Job`'s loads, by the
 | A round of `Job` on 256 workers with `Batches`, ms of CPU time | 0.93 (0.48 to 0.94) | 1.24 (0.89 to 1.53) |
 
 Only encoding's ranges lie apart. It takes 15 to 20% longer than the release's.
+
+## Again, at e366a265
+
+After the codec's new rule for rises, with three runs each and 1e8 values for the codec. The first run of each commit met a busy host, and the release's was cut off after these figures.
+
+| | a7a2fd91 | e366a265 |
+|---|--:|--:|
+| Encode, core-ns a value | 1.83 (1.80 to 2.53) | 1.94 (1.91 to 2.53) |
+| Decode | 0.51 (0.51 to 0.57) | 0.52 (0.52 to 0.55) |
+| `Job`, small, ms a step | 3.9 (3.8 to 17.3) | 3.7 (3.7 to 3.9) |
+| `Job`, deep | 58 (55 to 107) | 59 (57 to 60) |
+| `DataParallel`, small | 2.9 (2.8 to 3.0) | 3.1 (3.0 to 3.4) |
+| `DataParallel`, deep | 64 (63 to 71) | 63 (62 to 63) |
+
+In the two quiet pairs of runs, encoding took 6% longer than the release's.
+Against 712eff72, in one seed of small training runs, that rule sends 9% more bytes for tasks in turns, 12% for length buckets and 21% with LayerScale. Seven other kinds of run sent the same.

@@ -36,7 +36,7 @@ def test_replicas_train_and_score_as_one_process_does(replicas, layout, count, p
 @NEEDS_CUDA
 @LAYOUTS
 @pytest.mark.parametrize("backend, processes", [("gloo", 2), ("nccl", 1)])
-def test_replicas_train_and_resume_on_a_gpu(replicas, layout, backend, processes):
+def test_replicas_train_and_resume_on_cuda(replicas, layout, backend, processes):
     for epochs in 1, 2:
         script = variant(OnReplicas, device="cuda", backend=backend, epochs=epochs)
         crew = replicas(script, layout, 2, processes).ends()

@@ -14,3 +14,5 @@ Putting Trainer's save off until after the evaluation was weighed. An evaluation
 **Cost.** None in a step.
 
 **Test.** `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` and `test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short`. The case `AnEpochsOwnEndAfterItsLastBatch` of `test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did` is expected to fail, as is `test_trainer_owes_an_evaluation_to_a_callback_that_follows_the_epoch`.
+
+**Leads.** An attempt to break this fix saw three differences that 712eff72 has too, and nobody has followed them. A Lightning resume at `max_steps` skips its last validation. After an error in `on_validation_end`, a second fit of the same trainer trains nothing. Trainer with persistent loader processes resumes with the same batches, but other weights.

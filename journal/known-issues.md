@@ -119,7 +119,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a gans epoch checkpoint followed no flush](bugs/a-gans-epoch-checkpoint-followed-no-flush.md) | Under Lightning, a GAN's checkpoint at an epoch's end followed no flush | promise | new | **partly**: `test_a_script_ends_alike_from_each_of_its_checkpoints`, case `lightning_with_two_sums_in_a_batch`. Left: a last batch with more sums than any before it; xfail: case `lightning_with_a_second_sum_in_the_last_batch_alone` |
 | [a hang among abstainers costs a timeout](bugs/steps-with-no-member-run-away.md) | Once all others have abstained for three steps, a hung script costs `step_timeout`, whatever `straggler_wait` says | promise | caused by a fix | **open**: It looks like a late gradient, and to skip those ran the steps away; xfail `test_a_hung_script_is_skipped_though_all_have_abstained_for_three_steps` |
 | [scattered sizes stay outliers](bugs/scattered-sizes-stay-outliers.md) | Steps of widely scattered sizes often travel as float32, and under PyTorch more of their residuals are written off, aloud | promise | caused by a fix | **open**: The bytes are traced to `was_in_a_few_blocks` (9.3 bits without it, for 12.6), but the tests were not run without it; xfail `test_steps_of_widely_scattered_sizes_cost_little_more_than_8_bits`, which shows the bytes only |
-| [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Kept as the cost of that fix; no test |
+| [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Kept as the cost of that fix; xfail `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |

@@ -110,11 +110,11 @@ After the fixes to the launcher, the ring, slow swings and `Job`'s loads, by the
 
 Only encoding's ranges lie apart. It takes 15 to 20% longer than the release's.
 
-## Again, at e366a265
+## Again, at 61bf5c02
 
 After the codec's new rule for rises, with three runs each and 1e8 values for the codec. The first run of each commit met a busy host, and the release's was cut off after these figures.
 
-| | a7a2fd91 | e366a265 |
+| | a7a2fd91 | 61bf5c02 |
 |---|--:|--:|
 | Encode, core-ns a value | 1.83 (1.80 to 2.53) | 1.94 (1.91 to 2.53) |
 | Decode | 0.51 (0.51 to 0.57) | 0.52 (0.52 to 0.55) |

@@ -10,4 +10,4 @@
 
 **Fix.** None. Without that wait, the last leavers end a job that the absent worker could carry on.
 
-**Test.** None yet.
+**Test.** `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` is expected to fail.

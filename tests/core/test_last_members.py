@@ -6,10 +6,12 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
 import ringsum
+from open_bugs import is_open
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import State
 from support import until
@@ -128,3 +130,28 @@ def test_a_joiner_outlasts_a_firewall_that_refuses_it_while_the_members_live(job
     for _ in range(2):  # Each waits for longer than refusals take to count.
         with pytest.raises(ringsum.StepAborted):
             list(joining.result().catch_up())
+
+
+@is_open("a-leaver-waits-for-idle-members")
+def test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member(job):
+    script = SLEEPS_THROUGH_A_STEP.replace("workers=2", "workers=3, bits=32")
+    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir)]
+    settings = dict(shapes={"w": (8,)}, workers=3, bits=32, min_workers=1, heartbeat_timeout=1)
+
+    def step():
+        for call in [job.start(ring.allreduce, {"w": np.ones(8, np.float32)}) for ring in rings]:
+            call.result()
+
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
+        try:
+            joins = [job.start(job.join, name, **settings) for name in ("w0", "w2")]
+            rings = [each.result() for each in joins]
+            step()
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            step()
+            began = time.monotonic()
+            rings[1].leave(4)
+            assert time.monotonic() - began < 1.5
+        finally:
+            sleeper.kill()

@@ -150,9 +150,10 @@ here, rank, (how, *folds) = pathlib.Path(__file__).parent, os.environ["RANK"], s
 
 def counts():
     # A job that w2 leaves outlasts the start of w2's second command, however slow that is.
+    yield 0
     while how == "leaves" and not (here / "joining").exists():
-        yield 0
-    yield from range(10**6)
+        time.sleep(0.05)
+    yield from range(1, 10**6)
 
 def train(fold):
     if how == "moves":

@@ -10,12 +10,13 @@ use ringsum_engine::{Chunk, Routing};
 
 use crate::commit_tree::Summary;
 use crate::frame::Frame;
+use crate::handover::Heir;
 use crate::residual::{Holdings, Settlement};
 use crate::view::{Attempt, Position};
 
 /// The codec. Jobs share it for reading, on any threads, and each writes only its own chunk. So
 /// whoever asks to write first waits for the jobs of the last attempt.
-pub trait Backend: Keeper {
+pub trait Backend: Keeper + Heir {
     /// One tensor, in the caller's own memory.
     type Gradient: Clone;
     /// Where one chunk's sums are to go.

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
+use crate::consensus::Inherited;
+use crate::handover::Parts;
 use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
@@ -57,6 +59,10 @@ pub enum Proposal {
     WriteOff {
         of: Incarnation,
     },
+    /// This leaver has closed before it had handed all its residual over.
+    GaveUp {
+        of: Incarnation,
+    },
     /// This member dropped a part of its residual, of unknown norm, in the ring of this number.
     Damaged {
         /// The step that dropped it, unless only its file has told us.
@@ -84,6 +90,8 @@ pub struct Decision<'a> {
     pub view: &'a View,
     pub reports: &'a Reports,
     pub proposals: &'a [Proposal],
+    /// As the writer knows it.
+    pub inherited: &'a Inherited,
     /// The rank of the member that will write it.
     pub writer: usize,
     /// Unlike that of any other view that may be written for this ring.
@@ -165,9 +173,11 @@ impl Decision<'_> {
             next.admit(candidate);
         }
         next.write_off_where(|absentee| {
-            let proposal = Proposal::WriteOff { of: absentee.worker.incarnation };
-            matches!(absentee.reason, Reason::Closed | Reason::Left)
-                || self.proposals.contains(&proposal)
+            let of = absentee.worker.incarnation;
+            absentee.reason == Reason::Closed
+                || (absentee.reason == Reason::Left && absentee.is_clear(end.epoch))
+                || self.proposals.contains(&Proposal::WriteOff { of })
+                || self.proposals.contains(&Proposal::GaveUp { of })
         });
         for proposal in self.proposals {
             if let Proposal::Damaged { worker, step, .. } = proposal {
@@ -370,13 +380,18 @@ impl Decision<'_> {
     /// The same workers and residual versions as of `end`, with those evicted among the absent.
     fn successor(&self, end: Position, evicted: &BTreeMap<usize, Reason>) -> View {
         let mut next = self.view.emptied(self.nonce, end);
+        let handed = self.inherited.before(end.step);
+        for leaver in &mut next.absent {
+            leaver.gone = leaver.gone.with(handed.of(leaver.worker.incarnation));
+        }
         for (rank, member) in self.view.members.iter().enumerate() {
             let (worker, version) = (member.worker.clone(), self.view.version_at(rank, end));
+            let gone = self.view.gone_at(rank, end);
             match evicted.get(&rank) {
-                None => next.members.push(Member { worker, version, slow: self.is_slow(rank) }),
+                None => next.members.push(Member { worker, version, gone, slow: self.is_slow(rank) }),
                 Some(&reason) => {
                     let norm = self.norm(rank, version, end);
-                    next.absent.push(Absentee { worker, version, ended: end, reason, norm });
+                    next.absent.push(Absentee { worker, version, gone, ended: end, reason, norm });
                 }
             }
         }
@@ -389,7 +404,7 @@ impl Decision<'_> {
 pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
     let (reports, memory) = (&Reports::default(), StoreState::Current);
     let decision =
-        Decision { view, reports, proposals: &[], writer: 0, nonce, memory, absent_had_time: true };
+        Decision { view, reports, proposals: &[], inherited: &Inherited::default(), writer: 0, nonce, memory, absent_had_time: true };
     let all_dead = (0..view.members.len()).map(|rank| (rank, Reason::Died)).collect();
     let mut next = decision.successor(view.start, &all_dead);
     next.admit(candidate);
@@ -443,12 +458,13 @@ impl View {
 
     fn admit(&mut self, candidate: &Candidate) {
         let name = &candidate.worker.name;
-        self.write_off_where(|a| a.worker.name == *name && !candidate.holds.contains(&a.version));
+        let is_lost = |a: &Absentee| !candidate.holds.contains(&a.version) || a.gone == Parts::ALL;
+        self.write_off_where(|a| a.worker.name == *name && is_lost(a));
         let zero = ResidualVersion { opened: self.ring.number, ..ResidualVersion::default() };
-        let version = self.absentee(name).map_or(zero, |absentee| absentee.version);
+        let (version, gone) = self.absentee(name).map_or((zero, Parts::NONE), |a| (a.version, a.gone));
         self.absent.retain(|absentee| absentee.worker.name != *name);
         self.strays.retain(|stray| stray != name);
-        self.members.push(Member { worker: candidate.worker.clone(), version, slow: false });
+        self.members.push(Member { worker: candidate.worker.clone(), version, gone, slow: false });
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {
@@ -456,8 +472,8 @@ impl View {
         let lost = Vec::from_iter(self.absent.extract_if(.., |a| lost(a)));
         let strays = lost.iter().filter(|a| a.reason.may_return());
         self.strays.extend(strays.map(|a| a.worker.name.clone()));
-        let owed = lost.into_iter().filter(|a| !a.version.is_zero(epoch) && a.norm != 0.0);
-        let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
+        let owed = lost.into_iter().filter(|a| !a.is_clear(epoch) && a.norm != 0.0);
+        let write_offs = owed.map(|a| WriteOff { norm: a.norm_left(), worker: a.worker.name, step, ring });
         self.write_offs.extend(write_offs);
     }
 

@@ -97,4 +97,6 @@ pub enum Body {
     /// From a member whose link may be too sick for it to see that in time.
     IsStoreUp,
     StoreIsUp,
+    /// From a leaver that closes: what is left of its residual is lost.
+    GivesUp,
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::handover::Handed;
 use crate::set::MemberSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub struct Roll {
     pub asks_flush: bool,
     /// Some member is not leaving.
     pub(crate) has_stayer: bool,
+    /// The parts of leavers' residuals that members have added to their own.
+    pub(crate) inherited: Handed,
     /// The digests of the shared state that members encoded with, which covers the epoch.
     pub(crate) states: BTreeSet<u64>,
 }
@@ -29,6 +32,7 @@ impl Roll {
         self.abstained.merge(&other.abstained);
         self.asks_flush |= other.asks_flush;
         self.has_stayer |= other.has_stayer;
+        self.inherited.merge(&other.inherited);
         self.states.extend(&other.states);
     }
 

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::handover::Parts;
+
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
@@ -159,6 +161,8 @@ pub struct Member {
     pub worker: Peer,
     /// As of the start of the ring.
     pub version: ResidualVersion,
+    /// The parts of that version which an earlier life has handed over. They count as zero.
+    pub gone: Parts,
     /// Its link is slow, but the ring cannot do without it.
     pub slow: bool,
 }
@@ -174,7 +178,7 @@ pub enum Reason {
     Diverged,
     NonFinite,
     Closed,
-    /// As `Closed`, but it has no residual, and stays to acknowledge the next view.
+    /// It stays to acknowledge the next view, and to hand its residual over, if it has one.
     Left,
     /// It was leaving, when the others loaded a checkpoint.
     MissedRollback,
@@ -223,11 +227,25 @@ impl fmt::Display for Reason {
 pub struct Absentee {
     pub worker: Peer,
     pub version: ResidualVersion,
+    /// The parts of that version which members had inherited when this ring began.
+    pub gone: Parts,
     /// Where its last ring ended, and so the fate of the attempt that it was part of.
     pub ended: Position,
     pub reason: Reason,
     /// The Euclidean norm of its residual, as last heard. NaN if no survivor heard it.
     pub norm: f64,
+}
+
+impl Absentee {
+    /// Whether it owes the job nothing in this epoch.
+    pub fn is_clear(&self, epoch: u64) -> bool {
+        self.version.is_zero(epoch) || self.gone == Parts::ALL
+    }
+
+    /// An estimate for the parts that are not gone. Each has a little of every tensor.
+    pub fn norm_left(&self) -> f64 {
+        self.norm * (1.0 - self.gone.count() as f64 / Parts::COUNT as f64).sqrt()
+    }
 }
 
 /// A residual that is gone for good.
@@ -350,6 +368,18 @@ impl View {
 
     pub fn name(&self, rank: usize) -> &str {
         &self.members[rank].worker.name
+    }
+
+    /// A member, as a view that starts at `position` would list it.
+    pub fn member_at(&self, rank: usize, position: Position) -> Member {
+        let (version, gone) = (self.version_at(rank, position), self.gone_at(rank, position));
+        Member { version, gone, ..self.members[rank].clone() }
+    }
+
+    /// As [`Member::gone`], once this ring has reached `position`.
+    pub fn gone_at(&self, rank: usize, position: Position) -> Parts {
+        let has_summed = position.last_sum.is_some_and(|sum| sum.ring == self.ring);
+        if has_summed { Parts::NONE } else { self.members[rank].gone }
     }
 
     /// A member's version once this ring has reached `position`.

@@ -43,7 +43,7 @@ impl ViewDelta {
             return None;
         }
         let member =
-            |rank| (rank < old.members.len()).then(|| member_at(old, rank, self.rest.start));
+            |rank| (rank < old.members.len()).then(|| old.member_at(rank, self.rest.start));
         Some(View {
             members: list(&self.members, old.members.len(), member)?,
             absent: list(&self.absent, old.absent.len(), |at| old.absent.get(at).cloned())?,
@@ -55,13 +55,8 @@ impl ViewDelta {
     }
 }
 
-/// As a view that starts at `position` would list it.
-fn member_at(view: &View, rank: usize, position: Position) -> Member {
-    Member { version: view.version_at(rank, position), ..view.members[rank].clone() }
-}
-
 fn members_at(view: &View, position: Position) -> Vec<Member> {
-    (0..view.members.len()).map(|rank| member_at(view, rank, position)).collect()
+    (0..view.members.len()).map(|rank| view.member_at(rank, position)).collect()
 }
 
 /// Entries are compared by their bytes, since a norm may be NaN.
@@ -122,6 +117,7 @@ mod tests {
                 candidate: candidate("w3a", 9999, &[]),
                 ring: old.ring,
             }],
+            inherited: &Default::default(),
             writer: 0,
             nonce: 1,
             memory: StoreState::Current,

@@ -63,6 +63,8 @@ pub struct Stats {
     pub waits_for_siblings: u64,
     /// Workers that left with no residual.
     pub leaves: u64,
+    /// Tokens that have passed from leavers to members.
+    pub inherited: u64,
     /// Counted once for each member of the flush, and each worker that loads the checkpoint.
     pub flushes: u64,
     pub loads: u64,
@@ -136,6 +138,7 @@ impl Stats {
         self.slow_links += other.slow_links;
         self.turns += other.turns;
         self.leaves += other.leaves;
+        self.inherited += other.inherited;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;
         self.refused_calls += other.refused_calls;

@@ -72,6 +72,8 @@ pub struct Contribution {
     /// Of the model that it takes part with.
     pub epoch: u64,
     pub residual_before: Vec<Token>,
+    /// What it has added to that from leavers' residuals.
+    pub inherited: Vec<Token>,
     pub residual_after: Vec<Token>,
 }
 

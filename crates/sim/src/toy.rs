@@ -1,5 +1,7 @@
 //! A backend whose values are tokens, and whose codec rounds some of them off at random.
 
+mod heir;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,6 +13,7 @@ use ringsum_protocol::{
     Attempt, Backend, BadValue, Encoded, Frame, Holdings, Keeper, Position, Settlement, Summary,
 };
 
+use self::heir::{Inheritance, part_of};
 use crate::checker::promise;
 use crate::residual::ResidualFile;
 use crate::rng::{Rng, mix};
@@ -120,6 +123,7 @@ pub struct Toy {
     pub widens: bool,
     /// To the attempt under way.
     contribution: RefCell<Contribution>,
+    inheritance: Inheritance,
     pub effects: RefCell<Vec<Effect>>,
     /// Part of a gradient has been encoded since this was last taken.
     pub has_sent: Cell<bool>,
@@ -149,6 +153,7 @@ impl Toy {
             is_flush: false,
             widens: false,
             contribution: RefCell::default(),
+            inheritance: Inheritance::default(),
             effects: RefCell::default(),
             has_sent: false.into(),
             will_diverge: false.into(),
@@ -293,7 +298,11 @@ impl Backend for Toy {
         let is_live = !(residual.stamp.version.is_zero(self.epoch) || ours.drops_residual);
         let mut sum =
             Vec::from_iter(residual.tokens.iter().copied().filter(|t| is_live && is_here(t)));
+        sum.retain(|&token| !self.inheritance.gone.contains(part_of(token)));
         ours.residual_before.extend(&sum);
+        let inherited = self.inheritance.tokens.iter().copied().filter(is_here);
+        ours.inherited.extend(inherited.clone());
+        sum.extend(inherited);
         sum.extend(gradient.into_iter().flat_map(Gradient::tokens).filter(is_here));
         sum.extend(self.tokens_in(children));
         ours.residual_after.extend(sum.extract_if(.., |token| {

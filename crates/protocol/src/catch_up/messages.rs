@@ -3,11 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::decide::Candidate;
+use crate::handover::Parts;
 use crate::history::Part;
-use crate::view::{Peer, Position, RingId, View};
+use crate::view::{Peer, Position, ResidualVersion, RingId, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -27,6 +29,14 @@ pub enum Query {
         candidate: Candidate,
         ring: RingId,
     },
+    /// From an heir to a leaver: one segment of these parts of its residual.
+    Parts {
+        version: ResidualVersion,
+        parts: Parts,
+        segment: usize,
+    },
+    /// Likewise: a commit has taken the last part.
+    Inherited(ResidualVersion),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,8 +49,13 @@ pub enum Reply<S> {
         offers: Vec<Offer<S>>,
         next_round: u64,
     },
-    /// It has the history, but is sending some to another worker.
+    /// It has the history, but is sending some to another worker. Or it cannot give its parts yet.
     Busy,
+    /// `is_urgent`: half of the leaver's time has passed.
+    Parts {
+        values: Bytes,
+        is_urgent: bool,
+    },
 }
 
 /// What a worker has of one [`Part`].
@@ -73,6 +88,7 @@ impl<S> Reply<S> {
                 Reply::History { offers: offers.into_iter().map(convert).collect(), next_round }
             }
             Self::Busy => Reply::Busy,
+            Self::Parts { values, is_urgent } => Reply::Parts { values, is_urgent },
         }
     }
 

@@ -149,6 +149,11 @@ impl<S: Kept> CatchUp<S> {
         self.outbox.actions.pop_front()
     }
 
+    /// Makes a call for another part of the worker, so that no two have the same id.
+    pub(crate) fn call(&mut self, to: Peer, query: Query) -> CallId {
+        self.outbox.call(to, query)
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         self.outbox.deadline
     }
@@ -400,11 +405,14 @@ impl<S: Kept> CatchUp<S> {
                 return self.fail(Failure::MembersDead);
             }
         }
+        // A leaver that has been let go follows only the views.
+        if worker.has_stepped_out() {
+            return;
+        }
         if !self.needs_snapshot() {
             self.fetch_rounds(worker);
         }
-        // A leaver that has been let go stays only to pass the view on.
-        if worker.rank().is_none() && !worker.is_flushed() {
+        if worker.rank().is_none() {
             self.ask_for_admission(worker, local);
         }
     }
@@ -629,8 +637,8 @@ impl<S: Kept> CatchUp<S> {
                 }
                 Reply::Done
             }
-            Query::Admit { .. } => Reply::Refused,
-            Query::Ping | Query::DialBack | Query::Returning => Reply::Done,
+            Query::Admit { .. } | Query::Parts { .. } => Reply::Refused,
+            Query::Ping | Query::DialBack | Query::Returning | Query::Inherited(_) => Reply::Done,
         }
     }
 

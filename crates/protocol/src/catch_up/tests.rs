@@ -72,6 +72,7 @@ impl Job {
         view.absent.extend(view.members.drain(members..).map(|member| Absentee {
             worker: member.worker,
             version: member.version,
+            gone: member.gone,
             ended: at(0),
             reason: Reason::Silent,
             norm: 0.0,

@@ -170,6 +170,9 @@ impl Consensus {
             Proposal::WriteOff { of } => {
                 self.view.absent.iter().any(|a| a.worker.incarnation == of)
             }
+            Proposal::GaveUp { of } => {
+                self.view.rank_of(of).is_some() || self.is_current(&Proposal::WriteOff { of })
+            }
         }
     }
 
@@ -467,6 +470,8 @@ impl Consensus {
         let last = std::mem::replace(&mut self.view, view.clone());
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.recount_leavers(&last);
+        self.inherited = Default::default();
+        self.follow_hand_over(&last);
         self.deltas.retain(|delta| delta.to() == view.ring);
         self.backoff.enter_ring(rank.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
@@ -493,7 +498,7 @@ impl Consensus {
             proposals.into_iter().for_each(|proposal| self.propose(proposal));
             // We may be the only one to know, if we wrote this view ourselves.
             // A worker that has left will not be there to be asked for it.
-            let news = if self.is_flushed() { Body::View(view.clone()) } else { Body::Announce };
+            let news = if self.has_stepped_out() { Body::View(view.clone()) } else { Body::Announce };
             for rank in 0..view.members.len().min(2) {
                 self.send(rank, news.clone());
             }

@@ -1,25 +1,34 @@
-//! A worker that leaves: it asks for a flush, relays until its residual is zero, and steps out.
+//! A worker that leaves: it relays a round, steps out, and waits while members inherit its residual.
 //!
-//! Meanwhile the driver hands in no gradient to each round, at once, so nobody waits for it. If the
-//! driver loses patience and closes, or the process dies, the residual is written off as any other.
+//! The round's vote counts those that leave together. If too few would stay to take a step, the
+//! leaver instead asks for a flush, and relays until its residual is zero. While it is a member,
+//! the driver hands in no gradient to each round, at once, so nobody waits for it. If the driver
+//! loses patience and closes, what is left of the residual is written off.
 
 use std::time::Duration;
 
+use super::staying::WayOut;
 use super::{Consensus, Phase};
 use crate::decide::Proposal;
 use crate::message::Body;
 use crate::reports::Reports;
-use crate::view::Reason;
+use crate::view::{Reason, ResidualVersion, View};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum Leaving {
     #[default]
     No,
-    AwaitsFlush,
-    /// Its residual is zero, and it has asked to be let go.
-    Flushed,
+    Relays,
+    /// It has asked to be let go, and still has some of its residual.
+    HandsOver,
+    /// It has asked to be let go, and owes the job nothing.
+    Clear,
+    /// A view has written off what it had yet to hand over.
+    WrittenOff,
 }
 
+/// So many members are told that a leaver gives up.
+const TOLD_OF_GIVING_UP: usize = 2;
 const TELL_EVERY: Duration = Duration::from_millis(100);
 
 /// A view that lets us go has taken effect by our acknowledgement, which the others may lack.
@@ -34,7 +43,8 @@ impl Consensus {
     /// Our caller has no more gradients. This cannot be taken back.
     pub fn leave(&mut self, stays_until: Duration) {
         if self.leaving == Leaving::No {
-            (self.leaving, self.stay.until) = (Leaving::AwaitsFlush, Some(stays_until));
+            (self.leaving, self.stay.until) = (Leaving::Relays, Some(stays_until));
+            self.stay.hurry_at = stays_until;
             self.skipping.participation.is_leaving = true;
             self.stay.leavers.iter_mut().for_each(|leavers| *leavers += 1);
         }
@@ -45,8 +55,64 @@ impl Consensus {
     }
 
     /// Whether we are leaving, and may close without losing a residual.
-    pub fn is_flushed(&self) -> bool {
-        self.leaving == Leaving::Flushed
+    pub fn is_clear(&self) -> bool {
+        self.leaving == Leaving::Clear
+    }
+
+    /// Whether we are leaving, and hold some residual that no view has written off.
+    pub fn leaves_with_a_debt(&self) -> bool {
+        matches!(self.leaving, Leaving::Relays | Leaving::HandsOver)
+    }
+
+    /// Whether we have asked to be let go, and so need no more of the ring's rounds.
+    pub fn has_stepped_out(&self) -> bool {
+        !matches!(self.leaving, Leaving::No | Leaving::Relays)
+    }
+
+    pub fn leaves_by_a_flush(&self) -> bool {
+        self.leaving == Leaving::Relays && self.stay.way_out == Some(WayOut::Flush)
+    }
+
+    /// The version of our residual that heirs may fetch.
+    pub fn version_to_hand_over(&self) -> Option<ResidualVersion> {
+        self.view.leavers().find(|it| it.worker == self.me).map(|it| it.version)
+    }
+
+    /// Whether heirs should fetch even while their ring needs the wire.
+    pub fn is_in_a_hurry(&self, now: Duration) -> bool {
+        now >= self.stay.hurry_at
+    }
+
+    /// An heir has seen a commit take the last part of this version.
+    pub fn note_inherited(&mut self, version: ResidualVersion) {
+        if self.leaving == Leaving::HandsOver && self.version_to_hand_over() == Some(version) {
+            self.leaving = Leaving::Clear;
+        }
+    }
+
+    /// Reads what a new view says of our hand-over.
+    pub(super) fn follow_hand_over(&mut self, last: &View) {
+        if self.leaving != Leaving::HandsOver {
+            return;
+        }
+        let mut news = self.view.write_offs.iter().filter(|lost| lost.ring > last.ring.number);
+        self.leaving = match self.view.absentee(&self.me.name) {
+            // Its writer had not heard why we went, so we must come back to leave.
+            Some(us) if us.reason != Reason::Left => Leaving::Relays,
+            _ if self.view.find(&self.me.name).is_some() => Leaving::HandsOver,
+            _ if news.any(|lost| lost.worker == self.me.name) => Leaving::WrittenOff,
+            _ => Leaving::Clear,
+        };
+    }
+
+    /// Otherwise the members would keep our place for a restart, until `write_off_after`.
+    pub(super) fn give_up_handing_over(&mut self) {
+        if self.leaving == Leaving::HandsOver {
+            let others = (0..self.view.members.len()).filter(|&rank| Some(rank) != self.rank());
+            for rank in Vec::from_iter(others.take(TOLD_OF_GIVING_UP)) {
+                self.send(rank, Body::GivesUp);
+            }
+        }
     }
 
     /// Whether the ring needs us no longer. A store that has forgotten would need our
@@ -55,27 +121,27 @@ impl Consensus {
         let stays = |reports: &Reports, rank| {
             reports.excused.get(&rank) != Some(&Reason::Left) && !reports.dead().contains(rank)
         };
-        self.is_flushed()
+        self.has_stepped_out()
             && match &self.phase {
                 Phase::Stopped(change) => {
                     !(0..self.view.members.len()).any(|rank| stays(&change.reports, rank))
                 }
                 Phase::Stepping(_) => false,
-                Phase::Outside => self.farewell.is_none(),
+                Phase::Outside => self.farewell.is_none() && !self.leaves_with_a_debt(),
             }
     }
 
     /// Whether we need the step after this one to be a flush.
     pub(super) fn needs_flush_to_leave(&self) -> bool {
-        let may_go = self.stay.was_spare || !self.is_needed();
-        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush() && may_go
+        let has_no_heirs = self.leaves_by_a_flush() || !(self.is_needed() || self.do_enough_stay());
+        self.leaving == Leaving::Relays && !self.position.is_flush() && has_no_heirs
     }
 
     /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay
     /// until one of its members shows that it has entered too.
     pub(super) fn begin_farewell(&mut self, now: Duration) {
         let (until, due) = (now + self.timing.heartbeat_timeout, now + TELL_EVERY);
-        self.farewell = (self.is_flushed() && self.rank().is_none()).then_some(Farewell {
+        self.farewell = (self.has_stepped_out() && self.rank().is_none()).then_some(Farewell {
             until,
             due,
             told: 2,
@@ -99,8 +165,9 @@ impl Consensus {
         if self.is_needed() || self.may_be_the_last() {
             return;
         }
-        // A view may have been written before its writer heard that we were flushed.
-        if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
+        // A view may have been written before its writer heard that we step out.
+        let is_stepping = matches!(self.phase, Phase::Stepping(_));
+        if self.leaving == Leaving::No || (self.has_stepped_out() && !is_stepping) {
             return;
         }
         // We hear of damage only once the commit has been carried out.
@@ -115,7 +182,10 @@ impl Consensus {
             (None, Some(_)) if self.view.absentee(&self.me.name).is_none() => return,
             (None, listed) => listed.map(|(_, version)| version),
         };
-        if version.is_none_or(|version| version.is_zero(latest.epoch)) && !self.in_doubt() {
+        let is_zero = version.is_none_or(|version| version.is_zero(latest.epoch));
+        // A flush that is due anyway leaves nothing to hand over.
+        let has_heirs = self.stay.way_out == Some(WayOut::HandOver) && self.do_enough_stay() && !latest.is_flush();
+        if (is_zero || has_heirs) && !self.in_doubt() {
             // Nobody else may know what we have dropped, so a view must say so before we go.
             let is_our_loss =
                 |it: &_| matches!(it, Proposal::Damaged { worker, .. } if *worker == self.me.name);
@@ -123,12 +193,14 @@ impl Consensus {
                 self.stop(now);
                 return;
             }
-            if !self.is_flushed() {
+            if !self.has_stepped_out() {
                 (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
             }
-            self.leaving = Leaving::Flushed;
+            self.leaving = if is_zero { Leaving::Clear } else { Leaving::HandsOver };
             self.excuse(Reason::Left, now);
             self.handed_in.get_or_insert(now);
+        } else {
+            self.leaving = Leaving::Relays;
         }
     }
 }

@@ -203,6 +203,7 @@ impl Consensus {
             self.lockstep.closed_with = Some(answered);
             self.stop(now).into_iter().for_each(|it| _ = it.reports.note_answered(answered));
         }
+        self.give_up_handing_over();
         self.excuse(Reason::Closed, now);
     }
 

@@ -11,6 +11,7 @@ mod abstaining;
 mod alibi;
 mod changing;
 mod detecting;
+mod inheriting;
 mod lease;
 mod leaving;
 mod losing;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use self::abstaining::Skipping;
 use self::alibi::Alibi;
+pub use self::inheriting::Inherited;
 use self::lease::Lease;
 use self::leaving::{Farewell, Leaving};
 use self::staying::Stay;
@@ -207,6 +209,7 @@ pub struct Consensus {
     flushes: BTreeSet<u64>,
     leaving: Leaving,
     stay: Stay,
+    inherited: Inherited,
     lockstep: Lockstep,
     farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
@@ -262,6 +265,7 @@ impl Consensus {
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
             stay: Stay::default(),
+            inherited: Inherited::default(),
             lockstep: Lockstep { patience: DEFAULT_PATIENCE, ..Lockstep::default() },
             farewell: None,
             has_stale_copy: false,
@@ -460,6 +464,7 @@ impl Consensus {
                 }
             }
             (Body::Lost(loss), _) => self.hear_loss(from, loss, now),
+            (Body::GivesUp, _) => self.propose(Proposal::GaveUp { of: from }),
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 let delta = self.delta(ring, self.view.ring);

@@ -11,6 +11,13 @@ use crate::commit_tree::Vote;
 use crate::roll::Roll;
 use crate::view::{Attempt, Reason, View};
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum WayOut {
+    HandOver,
+    /// Too few would stay to take a step, so nobody could inherit our residual.
+    Flush,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stay {
     /// How long we will stay, until that time has come.
@@ -19,17 +26,31 @@ pub(super) struct Stay {
     pub leavers: Option<usize>,
     /// The members that meant to go on when we asked to be let go.
     pub left_behind: usize,
-    /// The last commit found that we could go. Our flush is then asked for, even if a view change
-    /// has since voided the count.
-    pub was_spare: bool,
+    /// Our last vote counted us as a leaver.
+    pub is_counted: bool,
+    /// The last commit found that we could go, and how. That holds even if a view change has since
+    /// voided the count.
+    pub way_out: Option<WayOut>,
+    /// When half of our time has passed.
+    pub hurry_at: Duration,
     /// Our vote on an attempt of leavers alone, while we wait for an absent worker.
     withheld: Option<Box<(Attempt, Vote, Roll)>>,
 }
 
 impl Consensus {
-    /// Whether we want to leave, but hold back our flush since the others could not step without us.
+    /// Whether we want to leave, but stay since the others could not step without us.
     pub fn is_needed(&self) -> bool {
         self.stay.until.is_some() && (self.are_too_few(self.stayers()) || self.is_the_last())
+    }
+
+    /// A commit has just counted the leavers.
+    pub(super) fn choose_way_out(&mut self) {
+        let way = if self.do_enough_stay() { WayOut::HandOver } else { WayOut::Flush };
+        self.stay.way_out = (self.stay.is_counted && !self.is_needed()).then_some(way);
+    }
+
+    pub(super) fn do_enough_stay(&self) -> bool {
+        self.stayers() >= self.view.quorum.min_workers
     }
 
     /// Whether we want to leave, and take part in no round until an absent worker has come for the
@@ -45,7 +66,7 @@ impl Consensus {
 
     /// Whether we must stay for a round even with no residual, to see if the others are leaving too.
     pub(super) fn may_be_the_last(&self) -> bool {
-        self.stay.until.is_some() && !self.stay.was_spare && self.has_heirs() && self.stayers() > 0
+        self.stay.until.is_some() && self.stay.way_out.is_none() && self.has_heirs() && self.stayers() > 0
     }
 
     fn has_heirs(&self) -> bool {

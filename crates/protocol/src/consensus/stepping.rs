@@ -101,6 +101,8 @@ impl Consensus {
         if self.withhold_for_heirs(vote, roll) {
             return;
         }
+        self.vote_to_inherit(&roll.inherited);
+        self.stay.is_counted = self.is_leaving();
         self.skipping.attendance.close(roll.late.clone());
         let gradients = self.view.members.len().saturating_sub(roll.abstained.len());
         self.skipping.voted = (vote.summary.shortest_wait_s, gradients);
@@ -180,7 +182,7 @@ impl Consensus {
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
         self.stay.leavers = summary.map(|it| it.leavers.min(members)).or(self.stay.leavers);
-        self.stay.was_spare = self.is_leaving() && !self.is_needed();
+        self.choose_way_out();
         let attempt = self.current_attempt();
         if let Some((sent, fate @ None)) = &mut self.sent {
             *fate = Some(*sent == attempt && !result.refused);
@@ -193,6 +195,7 @@ impl Consensus {
             self.detector.note_commit();
         }
         self.position = self.position.after(self.view.ring, result);
+        self.commit_inherited(result);
         self.norms.commit();
         self.progress = Progress::Partial;
         (self.handed_in, self.epoch, self.kept_waiting) = (None, None, Duration::ZERO);

@@ -244,6 +244,7 @@ impl Consensus {
             view: &self.view,
             reports: &change.reports,
             proposals: &self.proposals,
+            inherited: &self.inherited,
             writer: self.rank,
             nonce: self.nonce(now),
             memory,

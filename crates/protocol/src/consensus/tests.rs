@@ -213,10 +213,10 @@ fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage(
     a.leave(Duration::ZERO);
     a.commit(ResultDigest { flushed: true, ..ResultDigest::default() }, None, SECOND);
     a.tick_leaving(SECOND);
-    assert!(!a.is_flushed());
+    assert!(!a.is_clear());
     a.outputs.clear();
     a.tick_leaving(SECOND);
-    assert!(a.is_flushed());
+    assert!(a.is_clear());
 }
 
 /// A link broke before the last commit had come. d has made that commit, and closed.

@@ -89,6 +89,7 @@ impl Stopped {
             view: &self.view,
             reports: &self.reports,
             proposals: &self.proposals,
+            inherited: &Default::default(),
             writer: 0,
             nonce: 9,
             memory,

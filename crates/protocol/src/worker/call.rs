@@ -60,11 +60,11 @@ pub enum Goal {
     /// begins a new epoch, in which all earlier residuals count as zero. Every vote covers the
     /// epoch, so no step mixes workers that have loaded with workers that have not.
     Restore(Checkpoint),
-    /// To take part with no gradient until a flush has delivered the residual. The caller's model
-    /// never sees those rounds. Any error writes the residual off.
+    /// To step out, and wait until members have inherited the residual. The caller's model sees no
+    /// more rounds. Any error writes off what is left.
     Leave {
         until: Duration,
-        /// Until then it asks for no flush while `min_workers` needs it.
+        /// Until then it stays in the ring while `min_workers` needs it.
         stays_until: Duration,
     },
 }
@@ -250,15 +250,16 @@ impl Call {
         if self.is_at_rest() {
             worker.snapshots.machine.call_ended(now);
         }
-        let holds_residual = worker.failure.is_none() && !worker.consensus.is_flushed();
+        let holds_residual = worker.failure.is_none() && worker.consensus.leaves_with_a_debt();
         match (self.goal, error) {
             (Goal::Finish, Some(Error::Caller(_))) => {
                 worker.delivery.untold = self.has_loaded.then_some(self.round);
                 worker.interrupt(now);
             }
             (Goal::Finish, _) => worker.withdraw(now),
-            (Goal::Leave { .. }, Some(error)) if holds_residual => {
-                let why = format!("it left with no flush: {error}");
+            (Goal::Leave { .. }, _) if holds_residual => {
+                let why = error.map_or("no member has stayed".to_owned(), Error::to_string);
+                let why = format!("it left before it had handed all of it over: {why}");
                 worker.write_off_own(worker.consensus.residual_norm(), &why);
             }
             (Goal::Leave { .. }, _) if worker.consensus.has_left_too_few() => {
@@ -385,9 +386,9 @@ impl Call {
                 if worker.consensus.has_left() {
                     Some(Ok(()))
                 } else if now >= until {
-                    abort("none came within the timeout")
-                } else if worker.catch_up.needs_snapshot() {
-                    abort("it is too far behind to take part in one")
+                    abort("its time ran out")
+                } else if worker.catch_up.needs_snapshot() && !worker.consensus.has_stepped_out() {
+                    abort("it is too far behind to take part in a step")
                 } else {
                     match next_round(worker, now) {
                         Some(Turn::Return(_)) => {

@@ -117,10 +117,21 @@ impl<B: Backend> Worker<B> {
         {
             self.watch.note_return(absentee.worker.incarnation, now);
         }
+        match query {
+            Query::Parts { version, parts, segment } => {
+                return self.give_parts(version, (parts, segment), now);
+            }
+            Query::Inherited(version) => {
+                self.consensus.note_inherited(version);
+                self.outbox.wake();
+            }
+            _ => {}
+        }
         self.catch_up.answer(&self.consensus, from, query, now)
     }
 
     pub fn replied(&mut self, id: CallId, reply: Result<Reply<Shard>, CallError>, now: Duration) {
+        self.fetching.reply(id, &reply, now);
         self.catch_up.reply(&mut self.consensus, id, reply, now);
         if self.catch_up.next_missed().is_some() {
             self.outbox.wake();

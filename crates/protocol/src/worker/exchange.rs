@@ -15,6 +15,7 @@ use crate::commit_tree::Summary;
 use crate::consensus::Consensus;
 use crate::encoding::encode;
 use crate::frame::{Frame, Label};
+use crate::handover::{Fetching, Handed};
 use crate::history::shard::{Round, result_digest, sum_of};
 use crate::notes::total_bytes;
 use crate::refusal::Refusal;
@@ -58,6 +59,8 @@ struct Running {
     abstains: bool,
     /// It has part of this gradient, whose call was interrupted. It waits to be given the same again.
     paused: Option<Identity>,
+    /// The parts of leavers' residuals that it adds to ours.
+    inherited: Handed,
     /// Of the pieces of the residual that are staged.
     checksum: u64,
     /// By chunk.
@@ -154,7 +157,7 @@ impl<B: Backend> Reduction<B> {
         &mut self,
         consensus: &mut Consensus,
         submission: Option<&mut Submission<B>>,
-        backend: &RwLock<B>,
+        (backend, fetching): (&RwLock<B>, &Fetching),
         now: Duration,
     ) {
         let (None, None, Some(membership)) = (&self.running, &self.ready, &self.membership) else {
@@ -170,6 +173,7 @@ impl<B: Backend> Reduction<B> {
         };
         let abstains = submission.is_none();
         let routing = backend.write().begin(consensus.position(), &membership.routing, !abstains);
+        let inherited = fetching.offer(consensus, &mut *backend.write());
         let (digests, mut run) = (vec![0; routing.chunks.len()], Run::new(routing, now));
         let mut is_finished = true;
         if let Some(submission) = submission {
@@ -190,6 +194,7 @@ impl<B: Backend> Reduction<B> {
             run,
             abstains,
             paused: None,
+            inherited,
             checksum,
             digests,
             refusal,
@@ -267,7 +272,7 @@ impl<B: Backend> Reduction<B> {
         submission: Option<&Submission<B>>,
         backend: &RwLock<B>,
     ) -> Option<ChunkJob<B>> {
-        let Running { attempt, run, abstains, paused, .. } = self.running.as_mut()?;
+        let Running { attempt, run, abstains, paused, inherited, .. } = self.running.as_mut()?;
         let submission = submission.filter(|_| paused.is_none());
         // Once all our part has left, the run goes on even if the gradient is taken back.
         let input = if *abstains || consensus.in_doubt() { None } else { Some(submission?) };
@@ -286,6 +291,7 @@ impl<B: Backend> Reduction<B> {
                         input.is_some_and(Submission::has_gradient) && !consensus.is_leaving(),
                     );
                     let mut roll = own.with_state(backend.read().state_digest());
+                    roll.inherited = inherited.clone();
                     children.iter().filter_map(Frame::split).for_each(|(r, _)| roll.merge(&r));
                     encode(&roll)
                 });

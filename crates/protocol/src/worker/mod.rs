@@ -15,7 +15,8 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `gathering` (collectives), `inquiry` (a slow link), `watchdog` (work that hangs) and
+//! transfer), `gathering` (collectives), `handing` (leavers' residuals),
+//! `inquiry` (a slow link), `watchdog` (work that hangs) and
 //! `watch` (the log). `events` is what a driver may tell them and ask.
 
 mod call;
@@ -23,6 +24,7 @@ mod delivery;
 mod events;
 mod exchange;
 mod gathering;
+mod handing;
 mod inquiry;
 mod job;
 mod output;
@@ -62,6 +64,7 @@ use crate::detector::LinkSample;
 use crate::error::Error;
 use crate::frame::Frame;
 use crate::gather::Gatherer;
+use crate::handover::Fetching;
 use crate::history::History;
 use crate::history::shard::Shard;
 use crate::lockstep::LEAST_PAUSE;
@@ -104,6 +107,7 @@ pub struct Worker<B: Backend> {
     settling: Settling,
     snapshots: Snapshots,
     gatherer: Gatherer,
+    fetching: Fetching,
     inquiry: Inquiry,
     watch: Watch,
     watchdog: Watchdog,
@@ -157,6 +161,7 @@ impl<B: Backend> Worker<B> {
             Transfer::founder(view.clone(), rank, settings.join_timeout, now)
         });
         transfer.limit_tasks_to(settings.timing.step_timeout);
+        let fetching = Fetching::new(backend.read().portions());
         let mut inquiry = Inquiry::default();
         inquiry.link.is_fatal = view.is_lockstep || !settings.shares_model;
         Self {
@@ -165,6 +170,7 @@ impl<B: Backend> Worker<B> {
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),
             gatherer,
+            fetching,
             inquiry,
             watch: Watch::default(),
             watchdog: Watchdog::default(),
@@ -193,6 +199,7 @@ impl<B: Backend> Worker<B> {
         let (ours, catch_up) = (self.consensus.deadline(), self.catch_up.deadline());
         [ours, catch_up, self.snapshots.deadline, self.inquiry.deadline, self.gatherer.deadline()]
             .into_iter()
+            .chain([self.fetching.deadline])
             .flatten()
             .fold(usual, Duration::min)
     }
@@ -213,7 +220,8 @@ impl<B: Backend> Worker<B> {
             consensus.look_for_deaths(has_ended, catch_up.trouble().is_some());
         }
         watch.complain(consensus, self.delivery.submission.is_some(), outbox, now);
-        let goal = (!catch_up.needs_snapshot()).then(|| catch_up.target().step);
+        let replays = !catch_up.needs_snapshot() && !consensus.has_stepped_out();
+        let goal = replays.then(|| catch_up.target().step);
         watch.tell_of_replay(consensus.position().step, goal, outbox, now);
         if !self.inquiry.link.is_slow() {
             catch_up.announce_return(consensus.view(), self.settings.write_off_after / 8, now);
@@ -271,17 +279,19 @@ impl<B: Backend> Worker<B> {
         self.advance_gatherer(now);
         self.advance_consensus(now)?;
         let had_applicants = self.catch_up.has_applicants();
+        self.fetch_parts(now);
         self.advance_catch_up(now)?;
         if had_applicants {
             self.advance_consensus(now)?;
         }
 
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
-        if self.settling.is_done() && !self.watchdog.has_work_out() {
+        if self.settling.is_done() && !self.watchdog.has_work_out() && !self.awaits_parts() {
             // A gradient from a model that is about to be replaced must not leave.
             let is_usable = !self.catch_up.needs_snapshot() && !self.consensus.awaits_heirs();
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
-            self.exchange.start(&mut self.consensus, submission, &self.backend, now);
+            let Self { consensus, backend, fetching, .. } = self;
+            self.exchange.start(consensus, submission, (backend, fetching), now);
         }
         if self.exchange.is_running() {
             self.inquiry.sending_since.get_or_insert(now);
@@ -434,6 +444,7 @@ impl<B: Backend> Worker<B> {
         self.watch.enter_ring(&view, warning, &mut self.outbox, now);
         self.stopwatch.enter_ring(rank.is_some(), now);
         self.settling.enter_ring();
+        self.fetching.enter_ring(&self.consensus);
         self.inquiry.crawl = Default::default();
         self.exchange.enter_ring(&view, membership);
         self.outbox.push(Output::Ring { view, sinks });
@@ -514,6 +525,8 @@ impl<B: Backend> Worker<B> {
             self.backend.write().note_overflow();
         }
 
+        self.relieve_leavers(view.ring);
+
         let sharding = self.catch_up.history.sharding();
         let cut = |number| Shard::cut(&round, (&results, &digests), sharding, number);
         self.catch_up.history.commit(&commit, (&view, rank), cut, now);
@@ -582,6 +595,7 @@ impl<B: Backend> Worker<B> {
     pub fn end(&mut self, why: Error) {
         self.failure.get_or_insert(why);
         self.exchange.end();
+        self.fetching.end();
         self.delivery.submission = None;
         self.delivery.clear_backlog();
         self.catch_up.history.clear();

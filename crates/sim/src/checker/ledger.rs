@@ -18,6 +18,8 @@ pub struct Ledger {
     doubtful: BTreeMap<Token, Name>,
     /// The write-offs, by ring, that can only be of damage. Their workers still owe all that they hold.
     pub of_damage: BTreeSet<(u32, Name)>,
+    /// How many tokens have passed from leavers to members.
+    pub inherited: u64,
     write_offs_seen: usize,
     epoch: u64,
 }
@@ -70,6 +72,13 @@ impl Ledger {
                     "{worker:?} brought in {token:?}, which is not owed"
                 );
             }
+            for token in &contribution.inherited {
+                let holder = self.debts.remove(token).or(self.doubtful.remove(token));
+                let is_owed = view.leavers().any(|it| Some(Name::parse(&it.worker.name)) == holder);
+                promise!("conservation", is_owed, "{worker:?} inherited {token:?} of {holder:?}");
+            }
+            put_in.extend(&contribution.inherited);
+            self.inherited += contribution.inherited.len() as u64;
             if contribution.drops_residual {
                 self.debts.retain(|_, holder| holder != worker);
                 self.damaged.insert(*worker);

@@ -79,6 +79,10 @@ impl Checker {
         first.flat_map(|view| &view.members).map(|member| member.worker.incarnation)
     }
 
+    pub fn tokens_inherited(&self) -> u64 {
+        self.ledger.inherited
+    }
+
     pub fn round_count(&self) -> u64 {
         self.rounds.len() as u64
     }

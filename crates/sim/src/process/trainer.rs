@@ -219,7 +219,7 @@ impl Process {
             }
             (Purpose::Leave, result) => {
                 match result {
-                    Ok(_) => {
+                    Ok(_) if self.consensus().is_clear() => {
                         let is_told = !env.checker.unannounced.contains(&self.id());
                         promise!(
                             "conservation",
@@ -229,7 +229,7 @@ impl Process {
                         );
                         env.stats.leaves += 1;
                     }
-                    Err(_) => *env.stats.faults.entry(Harm::Close).or_default() += 1,
+                    _ => *env.stats.faults.entry(Harm::Close).or_default() += 1,
                 }
                 return self.close(env);
             }
@@ -575,7 +575,7 @@ impl Process {
     }
 
     fn close(&mut self, env: &mut Env) {
-        if !self.consensus().is_flushed() {
+        if !self.consensus().is_clear() {
             env.checker.forfeits(self.name);
         }
         if self.consensus().rank().is_some() && env.reaches_store(self.host()) {

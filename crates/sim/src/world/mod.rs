@@ -76,6 +76,7 @@ impl World {
         Stats {
             largest_ring: world.env.scenario.quorum.workers,
             rounds: world.env.checker.round_count(),
+            inherited: world.env.checker.tokens_inherited(),
             write_offs: world.env.checker.newest_view().write_offs.len() as u64,
             ..world.env.stats
         }

@@ -1,0 +1,52 @@
+//! Passes word between the parts of a worker in a hand-over, as an heir and as a leaver.
+
+use std::time::Duration;
+
+use super::Worker;
+use crate::backend::Backend;
+use crate::catch_up::{Query, Reply};
+use crate::handover::Parts;
+use crate::history::shard::Shard;
+use crate::view::{ResidualVersion, RingId};
+
+impl<B: Backend> Worker<B> {
+    pub(super) fn fetch_parts(&mut self, now: Duration) {
+        let call = |leaver, query| self.catch_up.call(leaver, query);
+        self.fetching.advance(!self.exchange.is_running(), call, now);
+    }
+
+    /// Whether our next attempt is to wait. The last leavers have no step to lose by that, and their
+    /// flush is the last chance of those that left before them.
+    pub(super) fn awaits_parts(&self) -> bool {
+        self.consensus.leaves_by_a_flush() && self.fetching.expects_more()
+    }
+
+    /// The next view would tell the leavers too, but the job may end before there is one.
+    pub(super) fn relieve_leavers(&mut self, ring: RingId) {
+        // A view that has come with the commit says it all, and may have written a leaver off.
+        if ring != self.consensus.view().ring {
+            return;
+        }
+        for (leaver, version) in self.fetching.committed(&self.consensus) {
+            self.catch_up.call(leaver, Query::Inherited(version));
+        }
+    }
+
+    /// An heir may ask before we have seen the view that it has, or have settled by that.
+    pub(super) fn give_parts(
+        &self,
+        version: ResidualVersion,
+        (parts, segment): (Parts, usize),
+        now: Duration,
+    ) -> Reply<Shard> {
+        let is_settled = self.consensus.version_to_hand_over() == Some(version)
+            && self.settling.is_done()
+            && self.failure.is_none();
+        let values = self.backend.try_read().filter(|_| is_settled).and_then(|backend| {
+            let holds = backend.holdings().versions(self.consensus.view().run).contains(&version);
+            holds.then(|| backend.read_parts(parts, segment))?
+        });
+        let is_urgent = self.consensus.is_in_a_hurry(now);
+        values.map_or(Reply::Busy, |values| Reply::Parts { values, is_urgent })
+    }
+}

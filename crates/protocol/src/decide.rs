@@ -388,7 +388,9 @@ impl Decision<'_> {
             let (worker, version) = (member.worker.clone(), self.view.version_at(rank, end));
             let gone = self.view.gone_at(rank, end);
             match evicted.get(&rank) {
-                None => next.members.push(Member { worker, version, gone, slow: self.is_slow(rank) }),
+                None => {
+                    next.members.push(Member { worker, version, gone, slow: self.is_slow(rank) })
+                }
                 Some(&reason) => {
                     let norm = self.norm(rank, version, end);
                     next.absent.push(Absentee { worker, version, gone, ended: end, reason, norm });
@@ -403,8 +405,16 @@ impl Decision<'_> {
 /// that has the model of its start. No round commits in a short view, so that model is the latest.
 pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
     let (reports, memory) = (&Reports::default(), StoreState::Current);
-    let decision =
-        Decision { view, reports, proposals: &[], inherited: &Inherited::default(), writer: 0, nonce, memory, absent_had_time: true };
+    let decision = Decision {
+        view,
+        reports,
+        proposals: &[],
+        inherited: &Inherited::default(),
+        writer: 0,
+        nonce,
+        memory,
+        absent_had_time: true,
+    };
     let all_dead = (0..view.members.len()).map(|rank| (rank, Reason::Died)).collect();
     let mut next = decision.successor(view.start, &all_dead);
     next.admit(candidate);
@@ -461,7 +471,8 @@ impl View {
         let is_lost = |a: &Absentee| !candidate.holds.contains(&a.version) || a.gone == Parts::ALL;
         self.write_off_where(|a| a.worker.name == *name && is_lost(a));
         let zero = ResidualVersion { opened: self.ring.number, ..ResidualVersion::default() };
-        let (version, gone) = self.absentee(name).map_or((zero, Parts::NONE), |a| (a.version, a.gone));
+        let (version, gone) =
+            self.absentee(name).map_or((zero, Parts::NONE), |a| (a.version, a.gone));
         self.absent.retain(|absentee| absentee.worker.name != *name);
         self.strays.retain(|stray| stray != name);
         self.members.push(Member { worker: candidate.worker.clone(), version, gone, slow: false });
@@ -473,7 +484,8 @@ impl View {
         let strays = lost.iter().filter(|a| a.reason.may_return());
         self.strays.extend(strays.map(|a| a.worker.name.clone()));
         let owed = lost.into_iter().filter(|a| !a.is_clear(epoch) && a.norm != 0.0);
-        let write_offs = owed.map(|a| WriteOff { norm: a.norm_left(), worker: a.worker.name, step, ring });
+        let write_offs =
+            owed.map(|a| WriteOff { norm: a.norm_left(), worker: a.worker.name, step, ring });
         self.write_offs.extend(write_offs);
     }
 

@@ -15,7 +15,9 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
     assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
     assert!(stats.abstentions > 10_000 && stats.abstentions_part_way > 500, "{stats:?}");
     assert!(
-        [stats.leaves, stats.inherited, stats.flushes, stats.loads].iter().all(|&count| count > 500)
+        [stats.leaves, stats.inherited, stats.flushes, stats.loads]
+            .iter()
+            .all(|&count| count > 500)
             && stats.stale_copies > 0,
         "{stats:?}"
     );

@@ -498,7 +498,8 @@ impl Consensus {
             proposals.into_iter().for_each(|proposal| self.propose(proposal));
             // We may be the only one to know, if we wrote this view ourselves.
             // A worker that has left will not be there to be asked for it.
-            let news = if self.has_stepped_out() { Body::View(view.clone()) } else { Body::Announce };
+            let news =
+                if self.has_stepped_out() { Body::View(view.clone()) } else { Body::Announce };
             for rank in 0..view.members.len().min(2) {
                 self.send(rank, news.clone());
             }

@@ -83,6 +83,14 @@ impl Consensus {
         now >= self.stay.hurry_at
     }
 
+    pub fn note_damage_in_hand_over(&mut self) {
+        self.stay.is_damaged = true;
+    }
+
+    pub fn cannot_hand_over(&self) -> bool {
+        self.stay.is_damaged && self.leaves_with_a_debt()
+    }
+
     /// An heir has seen a commit take the last part of this version.
     pub fn note_inherited(&mut self, version: ResidualVersion) {
         if self.leaving == Leaving::HandsOver && self.version_to_hand_over() == Some(version) {
@@ -184,7 +192,9 @@ impl Consensus {
         };
         let is_zero = version.is_none_or(|version| version.is_zero(latest.epoch));
         // A flush that is due anyway leaves nothing to hand over.
-        let has_heirs = self.stay.way_out == Some(WayOut::HandOver) && self.do_enough_stay() && !latest.is_flush();
+        let has_heirs = self.stay.way_out == Some(WayOut::HandOver)
+            && self.do_enough_stay()
+            && !latest.is_flush();
         if (is_zero || has_heirs) && !self.in_doubt() {
             // Nobody else may know what we have dropped, so a view must say so before we go.
             let is_our_loss =

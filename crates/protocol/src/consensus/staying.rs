@@ -33,6 +33,8 @@ pub(super) struct Stay {
     pub way_out: Option<WayOut>,
     /// When half of our time has passed.
     pub hurry_at: Duration,
+    /// Our residual has failed its checksum as we read it for an heir.
+    pub is_damaged: bool,
     /// Our vote on an attempt of leavers alone, while we wait for an absent worker.
     withheld: Option<Box<(Attempt, Vote, Roll)>>,
 }
@@ -66,7 +68,10 @@ impl Consensus {
 
     /// Whether we must stay for a round even with no residual, to see if the others are leaving too.
     pub(super) fn may_be_the_last(&self) -> bool {
-        self.stay.until.is_some() && self.stay.way_out.is_none() && self.has_heirs() && self.stayers() > 0
+        self.stay.until.is_some()
+            && self.stay.way_out.is_none()
+            && self.has_heirs()
+            && self.stayers() > 0
     }
 
     fn has_heirs(&self) -> bool {
@@ -108,10 +113,14 @@ impl Consensus {
     /// Whether we have left behind members that want to go on, and cannot.
     pub fn has_left_too_few(&self) -> bool {
         let others = self.stay.left_behind;
+        self.are_too_few(others) || (others > 0 && self.view.is_short())
+    }
+
+    /// Whether all members leave, and some worker that may be alive lacks their latest steps.
+    pub fn takes_the_last_step_along(&self) -> bool {
         // Nobody stays for a stray, since the steps that it lacks are not kept.
-        let strands =
-            self.is_the_last() || (!self.view.strays.is_empty() && self.are_all_leaving());
-        self.are_too_few(others) || (others > 0 && self.view.is_short()) || strands
+        let strands = self.has_heirs() || !self.view.strays.is_empty();
+        self.is_leaving() && strands && self.are_all_leaving()
     }
 
     /// The members that go on once the leavers have gone. A ring that cannot step has none.

@@ -116,9 +116,10 @@ impl Fetching {
     /// Whether more would come if the next attempt waited.
     pub fn expects_more(&self) -> bool {
         let has_room = self.room() > 0;
-        self.sources.iter().filter(|it| !it.is_silent && it.pause < LONGEST_PAUSE).any(|it| {
-            it.incoming.is_some() || (has_room && it.share != it.taken_up())
-        })
+        self.sources
+            .iter()
+            .filter(|it| !it.is_silent && it.pause < LONGEST_PAUSE)
+            .any(|it| it.incoming.is_some() || (has_room && it.share != it.taken_up()))
     }
 
     fn room(&self) -> usize {

@@ -385,6 +385,8 @@ impl Call {
                 let abort = |why: &str| Some(Err(Error::StepAborted(why.to_owned())));
                 if worker.consensus.has_left() {
                     Some(Ok(()))
+                } else if worker.consensus.cannot_hand_over() {
+                    abort("it fails its checksum; suspect this machine's memory, or its state_dir")
                 } else if now >= until {
                     abort("its time ran out")
                 } else if worker.catch_up.needs_snapshot() && !worker.consensus.has_stepped_out() {

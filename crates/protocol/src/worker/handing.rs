@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Worker;
 use crate::backend::Backend;
 use crate::catch_up::{Query, Reply};
+use crate::error::Error;
 use crate::handover::Parts;
 use crate::history::shard::Shard;
 use crate::view::{ResidualVersion, RingId};
@@ -32,9 +33,23 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    /// Once a leave has ended: whether it has lost nothing, and the job can go on.
+    pub fn verdict_on_leaving(&self) -> Result<bool, Error> {
+        let consensus = &self.consensus;
+        if consensus.takes_the_last_step_along() && !matches!(self.failure, Some(Error::Closed)) {
+            return Err(Error::RingDead(format!(
+                "{} has left as one of the last members, and the evicted workers lack the job's \
+                 latest steps, so the job ends here. Save this worker's model, and start the job \
+                 again from that; a longer timeout would have given them more time to return",
+                consensus.me().name
+            )));
+        }
+        Ok(consensus.is_clear() && !consensus.has_left_too_few())
+    }
+
     /// An heir may ask before we have seen the view that it has, or have settled by that.
     pub(super) fn give_parts(
-        &self,
+        &mut self,
         version: ResidualVersion,
         (parts, segment): (Parts, usize),
         now: Duration,
@@ -44,9 +59,13 @@ impl<B: Backend> Worker<B> {
             && self.failure.is_none();
         let values = self.backend.try_read().filter(|_| is_settled).and_then(|backend| {
             let holds = backend.holdings().versions(self.consensus.view().run).contains(&version);
-            holds.then(|| backend.read_parts(parts, segment))?
+            holds.then(|| backend.read_parts(parts, segment))
         });
+        if values == Some(None) {
+            self.consensus.note_damage_in_hand_over();
+            self.outbox.wake();
+        }
         let is_urgent = self.consensus.is_in_a_hurry(now);
-        values.map_or(Reply::Busy, |values| Reply::Parts { values, is_urgent })
+        values.flatten().map_or(Reply::Busy, |values| Reply::Parts { values, is_urgent })
     }
 }

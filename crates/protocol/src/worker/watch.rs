@@ -201,7 +201,10 @@ impl Watch {
         for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
             let names = some_of(&names);
             match reason {
-                Reason::Left => outbox.say(Level::Info, format!("the ring goes on without {names}{since}, and inherits what they owe")),
+                Reason::Left => outbox.say(
+                    Level::Info,
+                    format!("the ring goes on without {names}{since}, and inherits what they owe"),
+                ),
                 _ => outbox.say(Level::Warning, format!("{names} evicted{since}: {reason}")),
             }
         }
@@ -267,7 +270,14 @@ mod tests {
         let mut view = bootstrap(&founders, Quorum { workers: 1, min_workers: 1 }, 1);
         let (worker, version) = (candidate("b", 1, &[]).worker, view.members[0].version);
         let (ended, reason) = (view.start, Reason::Silent);
-        view.absent.push(Absentee { worker, version, gone: Default::default(), ended, reason, norm: 1.0 });
+        view.absent.push(Absentee {
+            worker,
+            version,
+            gone: Default::default(),
+            ended,
+            reason,
+            norm: 1.0,
+        });
         let mut watch = Watch::default();
         let since = [2, 3, 5].map(|number| {
             view.ring.number = number;
@@ -287,7 +297,14 @@ mod tests {
         watch.enter_ring(&view, None, &mut Outbox::default(), Duration::ZERO);
         let mut evict = |watch: &mut Watch, worker| {
             let (version, ended, reason) = (view.members[0].version, view.start, Reason::Silent);
-            view.absent.push(Absentee { worker, version, gone: Default::default(), ended, reason, norm: 1.0 });
+            view.absent.push(Absentee {
+                worker,
+                version,
+                gone: Default::default(),
+                ended,
+                reason,
+                norm: 1.0,
+            });
             view.ring.number += 1;
             let mut outbox = Outbox::default();
             watch.enter_ring(&view, None, &mut outbox, Duration::ZERO);

@@ -67,13 +67,10 @@ impl Discard {
     ) -> bool {
         let mut drops_more = false;
         for tensor in 0..codec.fates().len() {
-            let Some((since, counted)) = codec.steps_since_discard(tensor).zip(counted) else {
-                continue;
-            };
-            let age = step.saturating_sub(counted);
-            // We relayed the step that had the mark, and our caller had yet to see the one before.
-            let was_unaware = age == since && last_fates.get(tensor) != Some(&Fate::Discarded);
-            if (age > since || was_unaware) && codec.fates()[tensor] == Fate::Counts {
+            let Some(counted) = counted else { break };
+            let knew = last_fates.get(tensor) == Some(&Fate::Discarded);
+            let (is_void, was_unaware) = predates_discard(codec, tensor, (step, counted), knew);
+            if is_void && codec.fates()[tensor] == Fate::Counts {
                 codec.fates_mut()[tensor] = Fate::Void;
             }
             drops_more |= was_unaware;
@@ -83,4 +80,19 @@ impl Discard {
         }
         drops_more
     }
+}
+
+/// Whether a tensor's residual, which step `counted` staged, may hold a step that has been discarded
+/// before `step`. Also whether that is since its worker relayed the step that had the mark, and its
+/// caller had yet to see the one before, unless it `knew`.
+pub fn predates_discard(
+    codec: &Codec,
+    tensor: usize,
+    (step, counted): (u64, u64),
+    knew: bool,
+) -> (bool, bool) {
+    let Some(since) = codec.steps_since_discard(tensor) else { return (false, false) };
+    let age = step.saturating_sub(counted);
+    let was_unaware = age == since && !knew;
+    (age > since || was_unaware, was_unaware)
 }

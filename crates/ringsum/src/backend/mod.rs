@@ -4,6 +4,7 @@ mod body;
 mod deferred;
 mod discard;
 mod gpus;
+pub(crate) mod heir;
 mod holdbacks;
 mod keeper;
 mod outputs;

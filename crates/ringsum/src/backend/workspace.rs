@@ -147,6 +147,7 @@ pub struct Workspace {
     delivers: bool,
     /// The blocks of the chunks that it decoded as it encoded them.
     delivered: Mutex<HashSet<Range<usize>>>,
+    pub(super) checked: Mutex<super::heir::Checked>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
@@ -183,6 +184,7 @@ impl Workspace {
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             delivered: Mutex::new(HashSet::with_capacity(1024)), // So that no step grows it.
+            checked: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
             requests: Mutex::default(),
@@ -307,11 +309,15 @@ impl Workspace {
         version.and_then(|version| version.counted).map(|attempt| attempt.step)
     }
 
+    /// Those of the step that staged our residual, if we know that it had a discard.
+    pub(super) fn fates_of_residual(&self) -> &[Fate] {
+        let last = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == self.counted_step());
+        last.map_or(&[], |(_, fates)| fates)
+    }
+
     fn apply_discards(&mut self, step: u64) {
-        let counted = self.counted_step();
-        let last_fates = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == counted);
-        let last_fates = last_fates.map_or(&[][..], |(_, fates)| fates);
-        if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
+        let (counted, last_fates) = (self.counted_step(), self.fates_of_residual().to_vec());
+        if self.discard.get_mut().apply(&mut self.codec, (step, counted), &last_fates) {
             self.residual.note_dropped("is dropped, since it may hold a step that was discarded");
         }
         if self.delivers && self.discard.get_mut().unjudged_before == Some(step) {

@@ -24,6 +24,7 @@ use self::folder::{check_room, shared_memory};
 use self::pieces::Piece;
 pub use self::roster::Roster;
 use self::slot::{Home, Slot, UNWRITTEN};
+use crate::backend::heir::Inheritance;
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::{Level, Log};
@@ -42,6 +43,8 @@ pub struct Residual {
     /// Of the latest view. It goes into the files with each version.
     pub roster: Arc<Mutex<Roster>>,
     log: Log,
+    /// Of the attempt under way.
+    pub inheritance: Option<Inheritance>,
 }
 
 impl Residual {
@@ -101,7 +104,7 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual = Self { slots, current: None, epoch: 0, roster, log };
+        let mut residual = Self { slots, current: None, epoch: 0, roster, log, inheritance: None };
         residual.recall(codec);
         Ok(residual)
     }
@@ -203,6 +206,11 @@ impl Residual {
         self.stamp().filter(|stamp| is_live(stamp.version)).map(|_| &self.slots[1 - self.spare()])
     }
 
+    /// That slot, if the attempt under way reads it just as it is.
+    fn unchanged(&self) -> Option<&Slot> {
+        self.live(self.epoch).filter(|_| self.inheritance.is_none())
+    }
+
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
     pub fn norm(&self) -> Option<f64> {
         self.live(0).map_or(Some(0.0), Slot::norm)
@@ -226,9 +234,8 @@ impl Residual {
         }
     }
 
-    /// What an attempt feeds back for these values: zeros, if they have changed since they were
-    /// staged. If the attempt commits, [`Residual::loss`] then says so.
-    pub fn checked_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+    /// Whether these values are as they were staged.
+    pub fn is_intact(&self, codec: &Codec, range: Range<usize>) -> bool {
         let is_intact = |piece: &Piece| {
             // SAFETY: as in `values`.
             let values = unsafe { self.file_of(piece).slice(piece.values.clone()) };
@@ -236,7 +243,20 @@ impl Residual {
         };
         let are_intact =
             |slot: &Slot| slot.pieces().overlapping(range.clone()).iter().all(is_intact);
-        if self.live(self.epoch).is_none_or(are_intact) {
+        self.live(self.epoch).is_none_or(are_intact)
+    }
+
+    /// What an attempt feeds back for these values.
+    pub fn checked_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+        let mut values = self.intact_values(codec, range.clone());
+        self.inheritance.iter().for_each(|it| it.apply(values.to_mut(), range.clone()));
+        values
+    }
+
+    /// Zeros, if they have changed since they were staged. If the attempt commits,
+    /// [`Residual::loss`] then says so.
+    fn intact_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+        if self.is_intact(codec, range.clone()) {
             return self.values(range);
         }
         if self.slots[self.spare()].note_loss() {
@@ -249,7 +269,7 @@ impl Residual {
 
     /// A chunk's values, unread, and the checksum that they must have, if it was staged as one.
     pub fn unchecked_values(&self, chunk: Range<usize>) -> Option<(&[f32], u64)> {
-        let pieces = self.live(self.epoch)?.pieces();
+        let pieces = self.unchanged()?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         // SAFETY: as in `values`.
         Some((unsafe { self.file_of(piece).slice(chunk) }, piece.checksum))
@@ -303,7 +323,7 @@ impl Residual {
     /// Makes a chunk part of the next version where it lies, unread, and returns its checksum and
     /// energy. That works only if it was staged as just this chunk.
     pub fn leave_in_place(&self, chunk: Range<usize>) -> Option<(u64, f64)> {
-        let pieces = self.live(self.epoch)?.pieces();
+        let pieces = self.unchanged()?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         let staged = Piece { is_borrowed: !piece.is_borrowed, ..piece.clone() };
         self.slots[self.spare()].note_staged(staged);
@@ -348,7 +368,7 @@ impl Residual {
     pub fn commit(&mut self) {
         let staged = self.spare();
         self.slots[staged].mark_committed();
-        self.current = Some(staged);
+        (self.current, self.inheritance) = (Some(staged), None);
     }
 
     pub fn remove_files(&self) {

@@ -135,21 +135,18 @@ impl Ring {
         self.node.state.lock().worker.write_offs().cloned().collect()
     }
 
-    /// Takes part with no gradient until a flush has delivered the residual, and then closes.
-    /// Returns false if it had to write the residual off, or has left too few members to step.
-    /// It closes after an interrupt too.
+    /// Steps out, waits until members have inherited the residual, and then closes. Returns false if
+    /// it had to write some of that off, or has left too few members to step. It closes after an
+    /// error or an interrupt too.
     pub fn leave(&self, timeout: Duration, caller: &mut dyn Caller) -> Result<bool, Error> {
         let [stays_until, until] =
             [timeout / 2, timeout].map(|it| self.node.now().saturating_add(it));
         let left = self.call(Goal::Leave { until, stays_until }, caller);
-        let is_harmless = {
-            let state = self.node.state.lock();
-            state.worker.consensus().is_flushed() && !state.worker.consensus().has_left_too_few()
-        };
+        let verdict = self.node.state.lock().worker.verdict_on_leaving();
         self.close();
         match left {
             Err(interrupt @ Error::Caller(_)) => Err(interrupt),
-            _ => Ok(is_harmless),
+            _ => verdict,
         }
     }
 

@@ -1,4 +1,4 @@
-"""`leave()` is a flush and a close. Nobody waits for it, and it loses nothing or says so."""
+"""Nobody waits for a worker that calls `leave()`, and it loses nothing or says so."""
 
 import math
 import time
@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
-from open_bugs import given, is_open
+from open_bugs import is_open
 from support import until
 from threaded_job import SHAPES, Job, Tensors, copy, crash, gradient, norm_of, total
 
@@ -38,7 +38,9 @@ def assert_they_leave(job: Job, stayers: list[ringsum.Ring], leavers: list[rings
 
 
 @pytest.mark.parametrize(("stay", "go"), [(2, 1), (1, 5)])
-def test_a_flush_delivers_the_residuals_of_those_that_leave(job: Job, stay: int, go: int) -> None:
+def test_those_that_stay_inherit_the_residuals_of_those_that_leave(
+    job: Job, stay: int, go: int
+) -> None:
     rings = job.found(stay + go, min_workers=1)
     job.step(rings)
     assert_they_leave(job, rings[:stay], rings[stay:])
@@ -87,7 +89,8 @@ def test_the_last_member_is_told_that_the_job_ends_though_the_other_is_written_o
     leaver, _ = rings = job.found(2, min_workers=1, step_timeout=2, write_off_after=1)
     job.step(rings)
     until(lambda: leaver.allreduce(gradient(SHAPES, 0)) and leaver.write_offs)
-    assert leaver.leave(math.inf) is False
+    with pytest.raises(ringsum.RingDead, match="the job ends here"):
+        leaver.leave(math.inf)
     assert [lost.worker for lost in leaver.write_offs] == ["w1"]
 
 
@@ -96,7 +99,8 @@ def test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush(j
     job.step(rings)
     job.step(leavers)
     job.coordinator.close()  # So no view can let one go before the other.
-    assert not any(job.each(leavers, lambda ring: ring.leave(4)))
+    errors = job.errors(leavers, lambda ring: ring.leave(4))
+    assert all(isinstance(error, ringsum.RingDead) for error in errors)
 
 
 def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> None:
@@ -176,7 +180,9 @@ def test_leavers_that_min_workers_needs_stay_until_a_newcomer_has_come(
     def train_until_they_have_gone(ring: ringsum.Ring) -> ringsum.Step:
         while True:
             list(ring.catch_up())
-            if not (step := ring.allreduce(gradient(SHAPES, 0))).skipped:
+            have_gone = all(call.done() for call in leaving)
+            step = ring.allreduce(gradient(SHAPES, 0), note=b"end" * have_gone)
+            if any(step.notes.values()):
                 return step
 
     training = [job.start(train_until_they_have_gone, ring) for ring in rings[:2]]
@@ -219,7 +225,7 @@ def test_a_worker_with_no_residual_leaves_without_a_step(job: Job) -> None:
     assert others[0].write_offs == []
 
 
-def test_a_leaver_whose_flush_does_not_come_is_written_off_on_every_member(job: Job) -> None:
+def test_a_leaver_whose_time_runs_out_is_written_off_on_every_member(job: Job) -> None:
     *others, leaver = rings = job.found(3)
     job.step(rings)
     lost = ("w2", pytest.approx(norm_of(leaver), rel=1e-3), 1)
@@ -228,14 +234,13 @@ def test_a_leaver_whose_flush_does_not_come_is_written_off_on_every_member(job: 
     until(lambda: all(ring.write_offs == [lost] for ring in rings))
 
 
-@is_open("an-interrupted-leave-repeats-the-flush")
 def test_no_flush_is_made_for_a_leaver_that_has_been_interrupted(job: Job) -> None:
     *others, leaver = rings = job.found(3)
     job.step(rings)
     leaving = job.start(leaver.leave)
     job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
     leaver._core.cancel()
-    given(leaving.exception(), "the leave is interrupted")
+    assert leaving.exception()
     assert not job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 2)))[0].flushed
 
 

@@ -136,6 +136,25 @@ def a_leaver_is_told_that_its_lost_residual_was_delivered(forgery: Forgery) -> N
     run.append({"kind": "left", "time": killed, "step": 0, "flushed": True})
 
 
+def miscount_a_hand_over(forgery: Forgery, times: int) -> None:
+    """The first step without the leaver has its residual, as last seen, so many times more."""
+    leaving = forgery.all("leaving")[0]
+    run, index = forgery.find(leaving)
+    owed = unpack([entry for entry in run[:index] if entry["kind"] == "residual"][-1]["values"])
+    later = (step for step in forgery.all("step") if step["number"] > leaving["step"])
+    first = min(step["number"] for step in later if run[0]["worker"] not in step.get("skipped", ()))
+    for step in forgery.all("step", number=first):
+        step["sums"] = pack(unpack(step["sums"]) + times * owed)
+
+
+def a_leavers_residual_is_inherited_twice(forgery: Forgery) -> None:
+    miscount_a_hand_over(forgery, 1)
+
+
+def a_leavers_residual_is_never_inherited(forgery: Forgery) -> None:
+    miscount_a_hand_over(forgery, -1)
+
+
 def a_lost_residual_is_announced_as_far_smaller(forgery: Forgery) -> None:
     for told in forgery.all("told"):
         told["write_offs"] = [(name, norm / 1e6, step) for name, norm, step in told["write_offs"]]
@@ -227,6 +246,8 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (a_residual_is_lost_in_silence, "conservation"),
         (a_leaver_takes_its_residual_with_it, "conservation"),
         (a_leaver_is_told_that_its_lost_residual_was_delivered, "conservation"),
+        (a_leavers_residual_is_inherited_twice, "conservation"),
+        (a_leavers_residual_is_never_inherited, "conservation"),
         (a_lost_residual_is_announced_as_far_smaller, "conservation"),
         (a_step_is_off_by_more_than_its_write_off, "conservation"),
         (a_new_launch_keeps_the_last_ones_residual, "conservation"),

@@ -46,16 +46,18 @@ def test_old_torn_and_missing_residuals_are_written_off_and_never_count(tmp_path
     assert len(verdict.history.write_offs) == 3
 
 
-def test_leaving_workers_flush_their_residuals_under_load(tmp_path: Path) -> None:
-    history = survive(LOOPBACK, ["leave"] * 3, tmp_path).history
+def test_leaving_workers_hand_their_residuals_over_under_load(tmp_path: Path) -> None:
+    verdict = survive(LOOPBACK, ["leave"] * 3, tmp_path)
+    history = verdict.history
+    assert verdict.ledger.balanced_steps == len(history.steps)
     assert len(history.entries("left")) >= 3 and history.write_offs == {}
 
 
-def test_a_worker_that_was_evicted_still_flushes_as_it_leaves(tmp_path: Path) -> None:
+def test_a_worker_that_was_evicted_still_hands_over_as_it_leaves(tmp_path: Path) -> None:
     assert survive(LOOPBACK, ["leave-from-behind"], tmp_path).history.write_offs == {}
 
 
-def test_a_worker_that_goes_without_a_flush_is_written_off_aloud(tmp_path: Path) -> None:
+def test_a_worker_that_goes_without_a_hand_over_is_written_off_aloud(tmp_path: Path) -> None:
     assert survive(LOOPBACK, ["close", *["leave-in-haste"] * 5], tmp_path).history.write_offs
 
 
@@ -122,13 +124,10 @@ def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) 
 
 def test_signals_and_forks_at_any_moment_break_no_promise(tmp_path: Path) -> None:
     job = replace(LOOPBACK, signals=10, forks=1)
-    for folder in tmp_path / "first", tmp_path / "second":  # A run draws about 70, and may draw 45.
-        folder.mkdir()
-        history = survive(job, ["kill", "leave", "pause", "slow-compute", "resume"], folder).history
-        assert history.entries("forked")
-        if (interrupts := len(history.entries("interrupted"))) > 50:
-            break
-    assert interrupts > 50
+    faults = ["kill", "leave", "pause", "slow-compute", "resume"] * 2  # Once draws 45 to 70.
+    history = survive(job, faults, tmp_path).history
+    assert history.entries("forked")
+    assert len(history.entries("interrupted")) > 50
 
 
 def test_a_job_that_is_run_again_or_resumed_on_other_workers_breaks_no_promise(

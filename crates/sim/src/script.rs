@@ -19,7 +19,8 @@
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends
 //! stall-callback W             its next call to save or load its model never returns
-//! leave W                      it waits for its flush for as long as that takes
+//! leave W                      it waits for its heirs for as long as that takes
+//! flush W                      it asks for one, so a leave that follows has nothing to hand over
 //! close W                      its script ends with the next step that it is given
 //! interrupt W                  its trainer takes its gradient back
 //! repeat W                     its next call that loads a model is then interrupted, and made again
@@ -98,6 +99,7 @@ pub(crate) enum Deed {
     Crawl(Duration),
     Hang(Duration),
     Leave,
+    Flush,
     Close,
     Interrupt,
     Repeat,
@@ -263,6 +265,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("crawl", Some(time)) => Deed::Crawl(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
+        ("flush", None) => Deed::Flush,
         ("close", None) => Deed::Close,
         ("interrupt", None) => Deed::Interrupt,
         ("repeat", None) => Deed::Repeat,

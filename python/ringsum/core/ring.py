@@ -335,13 +335,14 @@ class Ring:
         rounds.may_be_resuming = False
 
     def leave(self, timeout: float = 60.0) -> bool:
-        """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
+        """Goes while the job goes on: the members inherit its residual, and then it closes.
 
-        The flush is the step after next, and this worker is given neither step, so save anything
-        first. If no flush comes within `timeout` seconds, the residual is written off aloud.
+        That takes the others two steps or more. They do not wait, and this worker is given none of
+        those steps, so save anything first. After `timeout` seconds the rest is written off aloud.
         While the others would be fewer than `min_workers`, or are all evicted, it stays with no
         gradient, for up to half of `timeout`.
-        Returns True if its residual was delivered and the job can go on.
+        Returns True if nothing was written off and the job can go on. Raises `RingDead` if the
+        job's latest steps end with this worker, since the evicted workers have not come for them.
         """
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():

@@ -44,6 +44,14 @@ impl Consensus {
         }
     }
 
+    /// Those of our own residual that an earlier life has handed over.
+    pub fn parts_gone(&self) -> Parts {
+        match self.rank() {
+            Some(rank) => self.view.gone_at(rank, self.position),
+            None => self.view.absentee(&self.me.name).map_or(Parts::NONE, |us| us.gone),
+        }
+    }
+
     /// Those of a leaver's residual that are still owed to the job.
     pub fn parts_left(&self, leaver: Incarnation) -> Parts {
         let epoch = self.position.max(self.view.start).epoch;

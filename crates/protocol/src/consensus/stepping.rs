@@ -181,7 +181,9 @@ impl Consensus {
         let can_be_spared = members > self.view.quorum.min_workers;
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
-        self.stay.leavers = summary.map(|it| it.leavers.min(members)).or(self.stay.leavers);
+        let uncounted = usize::from(self.is_leaving() && !self.stay.is_counted);
+        let leavers = summary.map(|it| it.leavers.saturating_add(uncounted).min(members));
+        self.stay.leavers = leavers.or(self.stay.leavers);
         self.choose_way_out();
         let attempt = self.current_attempt();
         if let Some((sent, fate @ None)) = &mut self.sent {

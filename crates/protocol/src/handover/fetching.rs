@@ -102,12 +102,11 @@ impl Fetching {
 
     /// Gives what we hold to an attempt that has just begun, and returns what that has taken.
     pub fn offer(&self, consensus: &Consensus, backend: &mut (impl Heir + Keeper)) -> Handed {
-        let (at, epoch) = (consensus.position(), backend.epoch());
+        let epoch = backend.epoch();
         let live = self.sources.iter().filter(|source| !source.version.is_zero(epoch));
         let held = Vec::from_iter(live.flat_map(|source| source.held.iter().cloned()));
-        let rank = consensus.rank().expect("only a member runs");
         let mut taken = Handed::default();
-        if backend.inherit(at, consensus.view().gone_at(rank, at), &held) {
+        if backend.inherit(consensus.position(), consensus.parts_gone(), &held) {
             held.iter().for_each(|portion| taken.add(portion.leaver, portion.parts));
         }
         taken

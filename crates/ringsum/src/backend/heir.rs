@@ -35,6 +35,20 @@ fn overlap(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
     start..one.end.clamp(start, other.end)
 }
 
+/// Where `one` overlaps `other`, counted from the start of that.
+fn within(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
+    let shared = overlap(one, other);
+    shared.start - other.start..shared.end - other.start
+}
+
+/// `residual` holds the values of the whole from `start` on.
+pub fn zero_parts(parts: Parts, residual: &mut [f32], start: usize) {
+    let values = start..start + residual.len();
+    for group in start / GROUP_VALUES..values.end.div_ceil(GROUP_VALUES) {
+        runs(parts, group).for_each(|run| residual[within(&run, &values)].fill(0.0));
+    }
+}
+
 /// What an attempt changes in the residual that it reads.
 pub struct Inheritance {
     gone: Parts,
@@ -46,24 +60,20 @@ pub struct Inheritance {
 impl Inheritance {
     /// `residual` holds these `values` of the whole.
     pub fn apply(&self, residual: &mut [f32], values: Range<usize>) {
-        let local = |range: &Range<usize>| range.start - values.start..range.end - values.start;
+        zero_parts(self.gone, residual, values.start);
         for group in values.start / GROUP_VALUES..values.end.div_ceil(GROUP_VALUES) {
-            runs(self.gone, group)
-                .for_each(|run| residual[local(&overlap(&run, &values))].fill(0.0));
             for (Portion { parts, segments, .. }, void) in &self.portions {
                 let segment = &segments[group / self.groups_in_a_segment];
                 let (theirs, _) = segment.as_chunks::<RUN_BYTES>();
                 let theirs = &theirs[group % self.groups_in_a_segment * parts.count()..];
                 for (run, bytes) in runs(*parts, group).zip(theirs) {
                     let mut theirs: [f32; RUN_VALUES] = bytemuck::pod_read_unaligned(bytes);
-                    let in_run =
-                        |range: Range<usize>| range.start - run.start..range.end - run.start;
                     let later = &void[void.partition_point(|it| it.end <= run.start)..];
                     for tensor in later.iter().take_while(|it| it.start < run.end) {
-                        theirs[in_run(overlap(tensor, &run))].fill(0.0);
+                        theirs[within(tensor, &run)].fill(0.0);
                     }
-                    let ours = &mut residual[local(&overlap(&run, &values))];
-                    let theirs = &theirs[in_run(overlap(&values, &run))];
+                    let ours = &mut residual[within(&run, &values)];
+                    let theirs = &theirs[within(&values, &run)];
                     ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours += theirs);
                 }
             }
@@ -122,10 +132,9 @@ impl Heir for Workspace {
         for group in first..first + count {
             let place = values_of(group..group + 1);
             let values = self.residual.values(place.clone());
-            for run in runs(parts, group).map(|run| overlap(&run, &place)) {
+            for run in runs(parts, group) {
                 let end = bytes.len() + RUN_BYTES;
-                let run = &values[run.start - place.start..run.end - place.start];
-                bytes.extend_from_slice(bytemuck::cast_slice(run));
+                bytes.extend_from_slice(bytemuck::cast_slice(&values[within(&run, &place)]));
                 bytes.resize(end, 0);
             }
         }

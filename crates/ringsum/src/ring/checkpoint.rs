@@ -4,6 +4,7 @@ use ringsum_protocol::{Checkpoint, Goal, Worker};
 
 use super::{Caller, Ring};
 use crate::Error;
+use crate::backend::heir;
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -59,6 +60,8 @@ impl Ring {
                 residual.stamp() == stamp
             });
             if is_whole {
+                let gone = self.node.state.lock().worker.consensus().parts_gone();
+                heir::zero_parts(gone, &mut copy, 0);
                 return Ok(copy);
             }
             caller.check_interrupt().map_err(Error::Caller)?;

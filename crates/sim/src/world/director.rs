@@ -177,6 +177,7 @@ impl World {
                 self.disturb_until(now + time);
                 self.tell(host, Input::Order(Order::Hang(now + time)));
             }
+            Deed::Flush => self.tell(host, Input::Order(Order::Flush)),
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
             Deed::Close => {
                 self.count(Harm::Close);

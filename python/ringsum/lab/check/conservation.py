@@ -5,6 +5,9 @@ it zero. It never changes within a version, except that a write-off may take it 
 
 A caller that is skipped, or killed, may never see a version. Steps are then balanced together until
 the residual shows again. If it is written off first, they may be off by its announced norm.
+
+Nobody sees a leaver's last version either, and members may inherit any part of it in any step until
+it has gone. So those steps are balanced together too, and a part that counts twice or never shows.
 """
 
 import itertools
@@ -30,6 +33,8 @@ _EPSILON = 2.0**-23
 _NORM_SLACK = 4.0
 # The codec flushes tensors by itself after a spike, and does not tell the caller.
 _STEPS_AFTER_A_SPIKE = 4
+# Heirs may still hold parts when a leaver gives up. The view that ends that comes between two steps.
+_STEPS_AFTER_GIVING_UP = 2
 
 
 @dataclass
@@ -42,6 +47,8 @@ class _Version:
     sights: list[Entry] = field(default_factory=list)
     is_delivered: bool = False
     """So `leave()` said."""
+    in_transit_until: float = -math.inf
+    """The last step in which members may have inherited some of it."""
 
     def __str__(self) -> str:
         return f"the residual of {self.worker} after step {self.step}"
@@ -63,6 +70,10 @@ class _Version:
         is_gone = self.write_offs and not self.norm
         return not self.is_known_to_be_zero and bool(is_gone or not self.sights)
 
+    def ties(self, step: int) -> bool:
+        """Whether that step cannot be balanced without the next."""
+        return step < self.in_transit_until or (self.is_unseen and not self.write_offs)
+
     def violations(self) -> Iterator[str]:
         if self.is_known_to_be_zero and any(sight["norm"] for sight in self.sights):
             yield f"{self} is not zero" + (", though that was a flush" if self.is_flushed else "")
@@ -76,7 +87,7 @@ class _Version:
             if worker == EVERYONE or first_step_of(step) > self.step:
                 continue
             if self.is_flushed or self.is_delivered:
-                yield f"{self} was written off, though a flush was said to have delivered it"
+                yield f"{self} was written off, though it was said to be delivered"
             elif self.norm and (told > self.norm * _NORM_SLACK or told < self.norm / _NORM_SLACK):
                 yield f"{self} had norm {self.norm:.3g}, and was written off as {told:.3g}"
 
@@ -109,6 +120,7 @@ class Ledger:
         versions = {worker: self._versions(worker) for worker in history.runs}
         for worker, by_step in versions.items():
             self._sort_sights(worker, by_step)
+            self._follow_hand_overs(worker, by_step)
             self.violations += [how for each in by_step.values() for how in each.violations()]
             named = (set(each.write_offs) for each in by_step.values())
             self.losses += [each for each in named if {name for name, _ in each} == {worker}]
@@ -116,7 +128,7 @@ class Ledger:
         for number, step in history.steps.items():
             moved = [(current[worker], versions[worker][number]) for worker in step.ring]
             current |= {after.worker: after for _, after in moved}
-            self._balance(number, step, moved, [v for v in current.values() if v.is_unseen])
+            self._balance(number, step, moved, any(v.ties(number) for v in current.values()))
             self.owing[number] = [v.worker for v in current.values() if _is_owed(v, number)]
 
     def _versions(self, worker: str) -> dict[int, _Version]:
@@ -152,12 +164,36 @@ class Ledger:
             elif kind == "residual" and not (entry["behind"] and is_skipped):
                 versions[version].sights.append(entry)
 
+    def _follow_hand_overs(self, worker: str, versions: dict[int, _Version]) -> None:
+        steps, runs = self._history.steps, self._history.runs[worker]
+        for run, restart in zip(runs, [*runs[1:], None], strict=True):
+            leaving = next((entry for entry in run if entry.get("hands_over")), None)
+            left = next((entry for entry in run if entry["kind"] == "left"), None)
+            back = restart[0]["time"] if restart else math.inf
+            relayed = (n for n in versions if n in steps and steps[n].first_given < back)
+            last = versions[max(relayed, default=_BEFORE_ANY_STEP)]
+            if not leaving or last.step < leaving["step"] or last.is_known_to_be_zero:
+                continue
+            # A restart sees only what is left. It ties the steps until it counts again.
+            last.sights = [_NOTHING] if left else []
+            if left:
+                later = (n for n, step in steps.items() if step.first_given > left["time"])
+                last.in_transit_until = min(later, default=math.inf)
+                last.in_transit_until += 0 if left["flushed"] else _STEPS_AFTER_GIVING_UP
+                last.write_offs = {
+                    (name, step): norm
+                    for (name, step), norm in last.write_offs.items()
+                    if name != EVERYONE or step <= last.in_transit_until
+                }
+            ends = [step for _, step in last.write_offs]
+            last.in_transit_until = max(last.in_transit_until, min(ends, default=-math.inf))
+
     def _balance(
         self,
         number: int,
         step: Step,
         moved: list[tuple[_Version, _Version]],
-        unseen: list[_Version],
+        is_tied_to_the_next: bool,
     ) -> None:
         """Asserts the bound of docs/conservation.md, for each sampled value."""
         span, sums = self._span, unpack(step.entry["sums"])
@@ -174,7 +210,7 @@ class Ledger:
             if after.is_unseen and after.write_offs:
                 told = [norm for norm in after.write_offs.values() if math.isfinite(norm)]
                 span.written_off += _NORM_SLACK * max(told, default=self._largest_norm)
-        if any(not version.write_offs for version in unseen):
+        if is_tied_to_the_next:
             span.sizes = span.sizes + abs(sums)  # Stands in for the residuals that nobody saw.
             return
         self._span = _Span()

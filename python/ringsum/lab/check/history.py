@@ -98,7 +98,7 @@ class History:
     def _date_leaves(self) -> None:
         """Makes the `step` of each `left` the first that the worker had no part in.
 
-        A leaver relays the steps up to its flush, and its caller is given none of them.
+        A leaver relays a step or more, and its caller is given none of them.
         """
         for worker, left in self.entries("left"):
             starts = (run[0]["time"] for run in self.runs[worker])

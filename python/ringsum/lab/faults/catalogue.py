@@ -202,7 +202,7 @@ def leave(scene: Scene, order: Order = Order.LEAVE) -> None:
 
 
 def leave_from_behind(scene: Scene) -> None:
-    """A worker that has been evicted must get back in to be flushed."""
+    """A worker that has been evicted must get back in to leave."""
     worker = scene.pick_worker()
     worker.pause()
     scene.until_steps()
@@ -212,7 +212,7 @@ def leave_from_behind(scene: Scene) -> None:
 
 
 def kill_in_leave(scene: Scene) -> None:
-    """Of the leaver or of another, at some stage of the flush or of the step that agrees on it."""
+    """Of the leaver or of another, in the leaver's last step or while the others inherit."""
     leaver = scene.pick_worker()
     victim = leaver if scene.random.random() < 0.5 else scene.pick_worker()
     # A failpoint is set at the start, so first see how many steps a restart takes.

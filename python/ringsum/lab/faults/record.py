@@ -15,7 +15,8 @@ Every line has a `kind` and a `time`. A worker writes, in the order that they ha
     residual  digest, norm, values, behind              whenever the outcome of every call is known
     told      write_offs                                those that are new
     restored  step, saved_after, announced              load_state_dict, and if it wrote off
-    leaving, left   step; and flushed, once it has      leave, or close
+    leaving   step, and hands_over unless it closes     leave, or close
+    left      step, flushed                             whether leave returned True
     interrupted, forked                                 a call is made again; a child is forked
     done, failed
 

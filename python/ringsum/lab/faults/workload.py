@@ -58,7 +58,7 @@ class Order(str, Enum):
     HANG = "hang"
     LEAVE = "leave"
     LEAVE_IN_HASTE = "hurry"
-    """With a timeout that may run out at any stage of the flush."""
+    """With a timeout that may run out at any stage of the hand-over."""
     ROLL_BACK = "rollback"
     """Asks for that now and then."""
     SAVE = "save"
@@ -153,7 +153,7 @@ class Trainer:
         elif self.is_ordered(Order.LEAVE_IN_HASTE):
             self.leave(partial(self.ring.leave, self.random.uniform(0, 5 * self.options.compute)))
         elif self.is_ordered(Order.CLOSE):
-            self.leave(self.ring.close)
+            self.leave(self.ring.close, hands_over=False)
         elif self.options.backward:
             self.catch_up()
             if not self.done:
@@ -302,8 +302,8 @@ class Trainer:
             self.note("restored", step=self.model.step, **fields)
         self.tell_write_offs()
 
-    def leave(self, call: Callable[[], bool | None]) -> None:
-        self.note("leaving", step=self.model.step)
+    def leave(self, call: Callable[[], bool | None], hands_over: bool = True) -> None:
+        self.note("leaving", step=self.model.step, **_if_so(hands_over=hands_over))
         self.note("left", step=self.model.step, flushed=bool(self.abuse.call(call)))
         self.done = True
 

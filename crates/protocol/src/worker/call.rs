@@ -250,7 +250,9 @@ impl Call {
         if self.is_at_rest() {
             worker.snapshots.machine.call_ended(now);
         }
-        let holds_residual = worker.failure.is_none() && worker.consensus.leaves_with_a_debt();
+        // A worker that has failed keeps its residual for a restart, unless the job is over.
+        let is_kept = !matches!(worker.failure, None | Some(Error::RingDead(_)));
+        let holds_residual = !is_kept && worker.consensus.leaves_with_a_debt();
         match (self.goal, error) {
             (Goal::Finish, Some(Error::Caller(_))) => {
                 worker.delivery.untold = self.has_loaded.then_some(self.round);

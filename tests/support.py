@@ -30,7 +30,9 @@ class Interruption:
 
     def __enter__(self) -> "Interruption":
         self._is_armed = False
-        sys.setprofile(self._on_event)
+        # Held here too, or a strike inside a finalizer frees the method while Python is calling it.
+        self._hook = self._on_event
+        sys.setprofile(self._hook)
         self._is_armed = True
         return self
 

@@ -1,6 +1,8 @@
 """What the tests of collectives and saves share."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -30,8 +32,15 @@ def folder_of(**texts):
 
 
 def contents(folder):
-    """Hidden entries too, so that a draft that is left over shows."""
-    return {p.name: contents(p) if p.is_dir() else p.read_text() for p in folder.iterdir()}
+    """Hidden entries too, so that a draft that is left over shows. `previous` has the rest."""
+    found = (p for p in folder.iterdir() if "-previous-" not in p.name)
+    return {p.name: contents(p) if p.is_dir() else p.read_text() for p in found}
+
+
+def previous(folder):
+    """What unconfirmed saves have replaced or removed, by its former name."""
+    found = {p.name.split("-0-", 1)[1][:-2]: p for p in folder.glob(".ringsum-previous-*")}
+    return {name: contents(p) if p.is_dir() else p.read_text() for name, p in found.items()}
 
 
 def visible(folder):
@@ -63,3 +72,9 @@ def saver(form, monkeypatch):
         writer.save(write, path, merge=form == "merge")
 
     return save, held
+
+
+def on_a_small_disk(out, *script):
+    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
+    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", *script]
+    return subprocess.check_output(command, text=True).split()

@@ -4,7 +4,6 @@ import errno
 import itertools
 import multiprocessing
 import os
-import pickle
 import re
 import signal
 import subprocess
@@ -15,11 +14,21 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from open_bugs import is_open
 from ringsum import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
-from saved_files import FORMS, contents, file_of, folder_of, kept, refuse, saver, start, visible
+from saved_files import (
+    FORMS,
+    contents,
+    file_of,
+    folder_of,
+    kept,
+    on_a_small_disk,
+    refuse,
+    saver,
+    start,
+    visible,
+)
 from support import needs_root, until
 
 
@@ -142,21 +151,13 @@ def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, mon
     assert contents(out) == {"last": "new", ".ringsum-kept-0-last.1": "old"}
 
 
-def on_a_small_disk(out, *script):
-    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
-    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", *script]
-    return subprocess.check_output(command, text=True).split()
-
-
 ON_A_SMALL_DISK = """
-import json, sys
+import json
 from pathlib import Path
 from ringsum.core.saving import SaveFailed, Writer
 
 def write(to):
     json.dump("new" * 2000, open(to, "w"))
-    if sys.argv[1] == "freed":
-        Path("other").unlink()
 
 Path("state").write_text('"old"')
 Path("other").write_bytes(bytes(62 * 4096))
@@ -168,115 +169,8 @@ except SaveFailed as error:
 
 
 @needs_root
-@pytest.mark.parametrize("kind", ["file", "model", "freed"])
-def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
-    assert on_a_small_disk(out, ON_A_SMALL_DISK, kind) == [str(errno.ENOSPC), '"old"']
-
-
-LEFT_UNCLOSED = """
-import gzip, io, json, lzma, os, pickle, sys, zipfile
-from pathlib import Path
-from ringsum.core.saving import SaveFailed, Writer
-
-def write(to, filler):
-    Path("other").write_bytes(bytes(filler))
-    eval(sys.argv[1], globals(), {"to": to, "data": os.urandom(5000)})
-    Path("other").unlink()
-
-(writer := Writer("w0")).save(lambda to: write(to, 0), "state")
-before, disk = Path("state").read_bytes(), os.statvfs(".")
-try:
-    writer.save(lambda to: write(to, (disk.f_bavail - 1) * disk.f_bsize), "state")
-except SaveFailed as error:
-    print(error.__cause__.errno, Path("state").read_bytes() == before)
-"""
-
-
-@needs_root
-@pytest.mark.parametrize(
-    "line",
-    [
-        "json.dump(data.hex()[:5000], Path(to).open('w'))",
-        "pickle.dump(data, open(to, 'wb', buffering=8192))",
-        "pickle.dump(data, open(to, 'w+b', buffering=8192))",
-        "pickle.dump(data, gzip.open(to, 'wb'))",
-        "pickle.dump(data, lzma.open(to, 'wb'))",
-        "__import__('numpy').frombuffer(data, 'u1').tofile(to)",
-        "__import__('warnings').simplefilter('ignore'), pickle.dump(data, open(to, 'wb', 8192))",
-        "__import__('warnings').resetwarnings(), pickle.dump(data, Path(to).open('wb', 8192))",
-        "pickle.dump(data, __import__('_io').open(to, 'wb', 8192))",
-        pytest.param(
-            "os.system(f'head -c 5000 /dev/urandom > {to}')",
-            marks=is_open("an-unclosed-file-is-confirmed-torn"),
-        ),
-    ],
-)
-def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):
-    assert on_a_small_disk(out, LEFT_UNCLOSED, line) == [str(errno.ENOSPC), "True"]
-
-
-IN_A_FOLDER = """
-import gzip, lzma, os, pickle, sys, zipfile
-from pathlib import Path
-from ringsum.core.saving import SaveFailed, Writer
-
-def again(to, data):
-    try:
-        Path(to).write_bytes(data)
-    except OSError:
-        os.truncate("other", 0)
-        Path(to).write_bytes(data)
-
-def forked(to, data):
-    if not os.fork():
-        pickle.dump(data, open(to, "wb", 8192))
-        os._exit(0)
-    os.wait()
-
-def write(folder):
-    Path("other").write_bytes(bytes((os.statvfs(".").f_bavail - 1) * 4096))
-    eval(sys.argv[1], globals(), {"to": f"{folder}/part", "data": os.urandom(5000)})
-    Path("other").unlink()
-
-try:
-    Writer("w0").save(write, "state", merge=True)
-    print(os.path.getsize("state/part"))
-except SaveFailed as error:
-    print(error.__cause__.errno)
-"""
-
-
-@needs_root
-@pytest.mark.parametrize(
-    ("line", "outcome"),
-    [
-        ("pickle.dump(data, gzip.open(to, 'wb'))", errno.ENOSPC),
-        ("pickle.dump(data, lzma.open(to, 'wb'))", errno.ENOSPC),
-        ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", errno.ENOSPC),
-        ("os.fdopen(os.open(to, os.O_CREAT | os.O_WRONLY), 'wb', 8192).write(data)", errno.ENOSPC),
-        ("forked(to, data)", errno.ENOSPC),
-        ("again(to, data)", 5000),
-    ],
-)
-def test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end(out, line, outcome):
-    assert on_a_small_disk(out, IN_A_FOLDER, line) == [str(outcome)]
-
-
-def test_a_saves_function_may_pickle_open_and_leaves_it_as_it_was(out):
-    usual = open
-    Writer("w0").save(lambda to: Path(to).write_bytes(pickle.dumps([usual, open])), out / "last")
-    assert [*pickle.loads((out / "last").read_bytes()), open] == [usual] * 3
-
-
-def test_an_open_that_is_taken_during_a_save_goes_on_working(out):
-    def write(draft):
-        made.append(type("Reader", (), {"opener": open})())
-        Path(draft).write_text("1")
-
-    made = []
-    Writer("w0").save(write, out / "last")
-    with made[0].opener(out / "last") as file:
-        assert file.read() == "1" and pickle.loads(pickle.dumps(made[0].opener)) is open
+def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out):
+    assert on_a_small_disk(out, ON_A_SMALL_DISK) == [str(errno.ENOSPC), '"old"']
 
 
 def writer_from(origin, weights):
@@ -357,10 +251,12 @@ except SaveFailed as error:
 """
 
 
-@pytest.mark.parametrize("arguments", ["1 60", "2 60"])
-def test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool(out, arguments):
+@pytest.mark.parametrize(
+    ("arguments", "error"), [("1 60", b"pool was terminated"), ("2 60", b"may not have written")]
+)
+def test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool(out, arguments, error):
     command = [sys.executable, "-c", TERMINATED, *arguments.split()]
-    assert b"pool was terminated" in subprocess.run(command, cwd=out, capture_output=True).stdout
+    assert error in subprocess.run(command, cwd=out, capture_output=True).stdout
 
 
 def test_a_forked_childs_save_raises_and_changes_no_file(job, out):

@@ -279,12 +279,22 @@ def whole_weights_with_a_few_values_changed_are_saved():
     assert not any(run(script, 1))
 
 
-def a_function_that_converts_one_processs_local_tensors_fails():
+def a_function_that_converts_one_processs_local_tensors_is_not_confirmed():
     def script(rank):
+        def write(at):
+            rank or torch.save(own, f"{at}/model.pt")
+
+        def has_whole_tensors(at):
+            return all(x.shape == state[k].shape for k, x in torch.load(f"{at}/model.pt").items())
+
         model, _ = wrap("sharded")
-        own = {key: value.to_local().half() for key, value in model.state_dict().items()}
-        with pytest.raises(ringsum.SaveFailed):
-            model.save(lambda at: rank or torch.save(own, f"{at}/model.pt"), "last")
+        state = model.state_dict()
+        own = {key: value.to_local().half() for key, value in state.items()}
+        with pytest.raises(ringsum.SaveFailed, match="check returned False"):
+            model.save(write, "last", check=has_whole_tensors)
+        assert model.save(state, "first").is_confirmed
+        assert not model.save(write, "last", remove=["first"]).is_confirmed
+        assert torch.load(".ringsum-previous-0-first.0").keys() == state.keys()
 
     assert not any(run(script, 1))
 

@@ -1,7 +1,6 @@
 """A save that a replica's processes make together is whole and stays, whatever becomes of them."""
 
 import pytest
-from open_bugs import is_open
 from replica_cases import cases_of
 
 KILL = "a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new"
@@ -28,10 +27,7 @@ def run():
         "a_function_that_saves_one_processs_local_tensors_fails",
         "plain_tensors_that_lack_no_shard_are_saved",
         "whole_weights_with_a_few_values_changed_are_saved",
-        pytest.param(
-            "a_function_that_converts_one_processs_local_tensors_fails",
-            marks=is_open("a-save-keeps-one-shard"),
-        ),
+        "a_function_that_converts_one_processs_local_tensors_is_not_confirmed",
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -7,22 +7,48 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from typing import Any
 
+import numpy as np
+
 from ringsum.core.calls import is_saving
-from ringsum.core.dropped_errors import raising_dropped_errors
+
+Check = Callable[[str], object]
+"""Reads a draft back. It raises, or returns False, if the draft is not whole."""
+
+
+@dataclass
+class OwnWriter:
+    """A function of ringsum's choosing. It raises every error, so its files need no `Check`."""
+
+    write: Callable[[str], object]
+
+    def __call__(self, draft: str) -> object:
+        return self.write(draft)
+
+
+def is_confirmable(write: Callable[[str], object], check: Check | None) -> bool:
+    return check is not None or isinstance(write, OwnWriter)
 
 
 def fill(write: Callable[[str], object], draft: str) -> Any:
     """Calls a save's function, and waits for what that has left to write in the background."""
     before = is_saving.set(True)
     try:
-        with raising_dropped_errors(draft):
-            value = _awaited(write(draft))
+        value = _awaited(write(draft))
     finally:
         is_saving.reset(before)
     return pickle.loads(pickle.dumps(value)) if type(value) is dict else None
+
+
+def read_back(check: Check | None, draft: str) -> None:
+    verdicts: list[object] = []
+    if check is not None:
+        fill(lambda path: verdicts.append(check(path)), draft)
+    if any(verdict is False or verdict is np.False_ for verdict in verdicts):
+        raise ValueError("its check returned False")
 
 
 def _awaited(value: Any) -> Any:
@@ -38,25 +64,18 @@ def _awaited(value: Any) -> Any:
         ]
     if callable(result := getattr(value, "result", None)):
         return _awaited(result())
-    if inspect.isgenerator(value) and (chunks := _chunks_of_a_pool(value)):
-        return _awaited(chunks)
-    if inspect.isgenerator(value) or isinstance(value, list | tuple | set):
+    # With a `chunksize`, `imap` gives a generator, which waits for ever if its pool is terminated.
+    may_hang = inspect.isgenerator(value) and value.__qualname__.startswith("Pool.imap")
+    if (inspect.isgenerator(value) and not may_hang) or isinstance(value, list | tuple | set):
         return [_awaited(each) for each in value]
     # A thread that has died of a full disk looks like one that has finished.
     is_unsure = isinstance(value, threading.Thread | BaseProcess) or inspect.isawaitable(value)
-    if is_unsure or (isinstance(value, subprocess.Popen) and value.returncode != 0):
+    if may_hang or is_unsure or (isinstance(value, subprocess.Popen) and value.returncode != 0):
         raise TypeError(
             f"the function returned a {type(value).__name__}, which may not have written all. Wait "
             "for that in the function, raise if it failed, and return None. Or return a Future"
         )
     return value
-
-
-def _chunks_of_a_pool(generator: Any) -> Any:
-    """With a `chunksize`, `imap` hides its iterator in a generator expression."""
-    frame = generator.gi_frame
-    is_a_pools = frame and frame.f_globals.get("__name__") == "multiprocessing.pool"
-    return frame.f_locals.get(".0") if is_a_pools else None
 
 
 def _result_of_a_pool(task: Any, get: Callable[[float], Any]) -> Any:

@@ -15,6 +15,7 @@ from typing import Any, Literal, TypeVar, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ringsum.core.awaiting import Check, is_confirmable
 from ringsum.core.calls import Calls
 from ringsum.core.errors import Error, SaveFailed, Unfinished
 from ringsum.core.launchers import rank_in
@@ -110,6 +111,7 @@ class Collectives:
         write: Callable[[str], object],
         path: PathLike,
         *,
+        check: Check | None = None,
         remove: Iterable[PathLike] = (),
         # Gains a save into a folder that holds other files. Off since old entries then outlive the
         # save. Turn it on for a shared folder or a mount. See journal/saving-in-lockstep.md.
@@ -123,25 +125,30 @@ class Collectives:
         Args:
             write: Makes a file or a folder at the path that it is given, with no collective. If it
                 returns a Future, or a list of them, that is waited for. A thread is refused.
+            check: Reads the draft back, and raises or returns False if it is not whole. Without
+                it, what this save replaces or removes stays, hidden, until the next save.
             remove: What this save makes needless. It goes once the save is in place.
             merge: `write` gets an empty folder, whose entries replace their namesakes in `path`.
             is_result: If this save fails, so does `finish`.
 
         Raises:
-            SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
+            SaveFailed: On every worker, if `write`, `check` or the disk failed. Nothing is removed.
         """
+        if not (check is None or callable(check)):
+            raise TypeError("check= takes a function that reads the save back, such as torch.load")
         if is_result:
             self._lost_result = os.fspath(path)
         name = local_path(path)
         needless = self._named_by_most(f"{'merge' if merge else 'save'} of {name}", remove)
 
         def work() -> Saved:
-            value, removed = self.writer.save(write, name, merge=merge), tuple[str, ...]()
+            value = self.writer.save(write, name, merge=merge, check=check)
+            removed, is_confirmed = tuple[str, ...](), is_confirmable(write, check)
             try:
                 removed = self.writer.remove(needless, spare_last_save=True)
             except SaveFailed as error:
                 logger.warning("%s. %s is saved all the same", error, name)
-            return Saved(name, self.name, socket.gethostname(), True, removed, value)
+            return Saved(name, self.name, socket.gethostname(), True, removed, value, is_confirmed)
 
         saved = self._on_leader(work)
         if is_result:

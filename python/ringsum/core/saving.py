@@ -13,10 +13,11 @@ from pathlib import Path
 from typing import Any
 
 from ringsum.core import drafts, files
-from ringsum.core.awaiting import fill
+from ringsum.core.awaiting import Check, fill, is_confirmable, read_back
 from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error, SaveFailed, WorkerLost
 from ringsum.core.lineage import Lineage, is_outgrown
+from ringsum.core.previous import of_removed_files, previous_of
 
 logger = logging.getLogger("ringsum")
 
@@ -38,6 +39,8 @@ class Saved:
     removed: tuple[str, ...]
     value: Any
     """What the function returned, if that was a dict."""
+    is_confirmed: bool
+    """Whether ringsum wrote it, or its `check` has read it back."""
 
 
 class Writer:
@@ -65,6 +68,8 @@ class Writer:
         self._amended: defaultdict[Path, list[Path]] = defaultdict(list)
         """What it has kept of its own saves, since something had changed them."""
         self._last_save: list[Path] = []
+        self._is_confirmed = True
+        """Of the last save."""
         self._put_off: dict[Path, files.Stamp] = {}
         """What was to be removed while the store was silent."""
 
@@ -73,13 +78,24 @@ class Writer:
         self._announce = announce
         announce(None)
 
-    def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
+    def save(
+        self,
+        write: Callable[[str], object],
+        path: PathLike,
+        *,
+        merge: bool = False,
+        check: Check | None = None,
+    ) -> Any:
         """As `Collectives.save`. Returns what `write` did, if that was a dict."""
-        with self.drafting(path, merge=merge) as draft:
-            return fill(write, draft)
+        with self.drafting(path, merge=merge, is_confirmed=is_confirmable(write, check)) as draft:
+            value = fill(write, draft)
+            read_back(check, draft)
+        return value
 
     @contextmanager
-    def drafting(self, path: PathLike, *, merge: bool = False) -> Iterator[str]:
+    def drafting(
+        self, path: PathLike, *, merge: bool = False, is_confirmed: bool = True
+    ) -> Iterator[str]:
         """Gives the path to write at. What is there when the block ends is put in place."""
         draft, began = Draft(Path(local_path(path)), merge=merge), time.monotonic()
         with self._attempt(f"save of {path}", draft):
@@ -96,7 +112,7 @@ class Writer:
             draft.seal()
             self.lineage.label(draft.whole)
             draft.check_nothing_is_lost()
-            self._publish(draft, taken)
+            self._publish(draft, taken, is_confirmed=is_confirmed)
         self.note_save(draft.path.name, time.monotonic() - began)
 
     def remove(
@@ -106,6 +122,9 @@ class Writer:
         spared = self._last_save if spare_last_save else []
         chosen = [name for name in local_paths(paths) if not _overlaps(Path(name), spared)]
         named = [_entry(Path(name)) for name in chosen]
+        to_keep = {*named} if spared and not self._is_confirmed else set()
+        if spared:
+            named = of_removed_files(_entry(each).parent for each in (*spared, *named)) + named
         due = [*filter(os.path.lexists, dict.fromkeys([*named, *self._put_off]))]
         # A run that has replaced this one unseen may be resuming from those.
         if is_unsure := bool(due) and self._is_replaced() is None:
@@ -115,16 +134,26 @@ class Writer:
                 if path in named:
                     self._put_off[path] = files.stamp(path)
                 if not is_unsure and self._put_off.pop(path) == files.stamp(path):
-                    self._remove(draft)
+                    self._remove(draft, keeps_previous=path in to_keep)
         return tuple(name for name in chosen if not os.path.lexists(name))
 
-    def _remove(self, draft: Draft) -> None:
+    def _remove(self, draft: Draft, *, keeps_previous: bool) -> None:
         draft.open()
         taken = self._fence(draft, [draft.path])
+        self._renew_previous(draft, draft.path, keeps=keeps_previous)
         draft.take(draft.path)
         self._written.pop(draft.path, None)
         for folder in taken:
             drafts.delete(folder)
+
+    def _renew_previous(self, draft: Draft, path: Path, *, keeps: bool) -> None:
+        """Before `path` is replaced or removed."""
+        if keeps and not os.path.lexists(path):
+            return
+        if os.path.lexists(previous := previous_of(path)):
+            draft.take(previous)
+        if keeps:
+            draft.duplicate(path, previous, but=frozenset())
 
     @contextmanager
     def _attempt(self, what: str, draft: Draft) -> Iterator[None]:
@@ -153,15 +182,18 @@ class Writer:
                 logger.warning("%s: the draft %s is removed to make room", self.name, folder)
                 drafts.delete(folder)
 
-    def _publish(self, draft: Draft, taken: list[Path]) -> None:
+    def _publish(self, draft: Draft, taken: list[Path], *, is_confirmed: bool) -> None:
         moves = draft.moves()
         stamps = {_entry(target): files.stamp(source) for target, source in moves.items()}
         taken = taken + self._fence(draft, [*moves], taken)
         for each in (replaced := [*filter(self._is_anothers, moves)]):
             self._keep(draft, each)
+        for each in moves:
+            is_kept_whole = each in replaced and _entry(each) not in self._written
+            self._renew_previous(draft, each, keeps=not (is_confirmed or is_kept_whole))
         draft.publish()
         self._written.update(stamps)
-        self._last_save = [*moves]
+        self._last_save, self._is_confirmed = [*moves], is_confirmed
         for copies in (self._amended.get(entry, []) for entry in stamps):
             for old in filter(os.path.lexists, copies[:-_AMENDED_KEPT]):
                 draft.take(old)

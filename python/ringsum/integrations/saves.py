@@ -7,6 +7,7 @@ from functools import cache
 
 import torch.distributed as dist
 
+from ringsum.core.awaiting import OwnWriter
 from ringsum.core.errors import Error, SaveFailed, WorkerLost
 from ringsum.core.saving import PathLike, Writer
 from ringsum.integrations.hooks import Hooks
@@ -21,7 +22,7 @@ def save_alone(
     hooks: Hooks, write: Callable[[str], object], path: PathLike, *, merge: bool = False
 ) -> None:
     """On rank 0. A replica's own `save` would wait for its other processes."""
-    Writer.save(writer(hooks), write, path, merge=merge)
+    Writer.save(writer(hooks), OwnWriter(write), path, merge=merge)
 
 
 @contextmanager

@@ -10,7 +10,7 @@ from typing import Any
 
 from torch import Tensor
 
-from ringsum.core.awaiting import fill
+from ringsum.core.awaiting import Check, OwnWriter, fill, is_confirmable, read_back
 from ringsum.core.errors import Error
 from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas import pickling
@@ -30,26 +30,23 @@ _FOLDER = (
 
 def whole(state: Any, processes: Processes) -> Any:
     """What writes `state` for a replica. A function is left as it is."""
-    return state if writer_of(state) is state else WholeState(state, processes)
+    if writer_of(state) is state:
+        return state
+    return OwnWriter(lambda draft: _write_whole(state, processes, draft))
 
 
-class WholeState:
+def _write_whole(state: Any, processes: Processes, draft: str) -> None:
     """Writes the first process's `state` to one file, with every sharded tensor made whole."""
-
-    def __init__(self, state: Any, processes: Processes) -> None:
-        self._state, self._processes = state, processes
-
-    def __call__(self, draft: str) -> None:
-        sharded, wholes = pickling.sharded_tensors(self._state), {}
-        shapes = self._processes.gather("a save's shards", [tuple(x.shape) for x in sharded])
-        if any(each != shapes[0] for each in shapes):
-            raise Unsupported("every process of a sharded replica must give save() its state")
-        for each in sharded:
-            whole = each.detach().full_tensor()
-            if self._processes.rank == 0:
-                wholes[id(each)] = whole.cpu()
-        if self._processes.rank == 0:
-            pickling.save(self._state, draft, wholes)
+    sharded, wholes = pickling.sharded_tensors(state), {}
+    shapes = processes.gather("a save's shards", [tuple(x.shape) for x in sharded])
+    if any(each != shapes[0] for each in shapes):
+        raise Unsupported("every process of a sharded replica must give save() its state")
+    for each in sharded:
+        whole = each.detach().full_tensor()
+        if processes.rank == 0:
+            wholes[id(each)] = whole.cpu()
+    if processes.rank == 0:
+        pickling.save(state, draft, wholes)
 
 
 class ReplicaWriter(Writer):
@@ -67,11 +64,20 @@ class ReplicaWriter(Writer):
         self.shards: Sequence[Tensor] = ()
         """The trained parameters, if they are sharded."""
 
-    def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
+    def save(
+        self,
+        write: Callable[[str], object],
+        path: PathLike,
+        *,
+        merge: bool = False,
+        check: Check | None = None,
+    ) -> Any:
         def begin(_: object) -> str:
             with ExitStack() as opening:
-                draft = opening.enter_context(self.drafting(path, merge=merge))
-                if not isinstance(write, WholeState):
+                draft = opening.enter_context(
+                    self.drafting(path, merge=merge, is_confirmed=is_confirmable(write, check))
+                )
+                if not isinstance(write, OwnWriter):
                     os.makedirs(draft, exist_ok=True)  # Or all might write to one file.
                 drafting.push(opening.pop_all())
             return draft
@@ -80,9 +86,10 @@ class ReplicaWriter(Writer):
             with drafting:
                 if failures := [failure for _, failure, _ in outcomes if failure]:
                     raise Error(failures[0])
-                if not isinstance(write, WholeState):
+                if not isinstance(write, OwnWriter):
                     theirs = [each for *_, each in outcomes]
                     check_no_shard_is_missing(Path(draft), theirs, reads_archives=bool(self.shards))
+                read_back(check, draft)
             return outcomes[0][0]
 
         ours: list[bytes] = []

@@ -133,13 +133,15 @@ class HookState:
         state: Any,
         path: PathLike,
         *,
+        check: Callable[[str], object] | None = None,
         remove: Iterable[PathLike] = (),
         merge: bool = False,
         is_result: bool = False,
     ) -> Saved:
         """As `DataParallel.save`. Every rank calls it."""
-        write = writer_of(state)
-        return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
+        return self.collectives.save(
+            writer_of(state), path, check=check, remove=remove, merge=merge, is_result=is_result
+        )
 
     def discard(self) -> None:
         """Says that the script has thrown the last step away. Every rank calls it."""

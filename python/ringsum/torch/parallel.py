@@ -189,6 +189,7 @@ class DataParallel(nn.Module):
         state: Any,
         path: PathLike,
         *,
+        check: Callable[[str], object] | None = None,
         remove: Iterable[PathLike] = (),
         merge: bool = False,
         is_result: bool = False,
@@ -199,8 +200,9 @@ class DataParallel(nn.Module):
         """
         if not self.progress.has_trained:
             self._loaded_by_rank_0()
-        write = writer_of(state)
-        return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
+        return self.collectives.save(
+            writer_of(state), path, check=check, remove=remove, merge=merge, is_result=is_result
+        )
 
     def flush_every(self, steps: int) -> None:
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""

@@ -1,0 +1,133 @@
+"""A save is confirmed only if ringsum wrote it or it was read back. Any other costs no good one."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from ringsum import SaveFailed
+from ringsum.core.awaiting import OwnWriter
+from ringsum.core.saving import Writer
+from saved_files import FORMS, contents, file_of, on_a_small_disk, previous, saver, start
+from support import needs_root
+
+TORN = """
+import gzip, json, lzma, os, pickle, sys, warnings, zipfile
+from pathlib import Path
+import numpy
+from ringsum.core.saving import SaveFailed, Writer
+
+line, form, is_checked = sys.argv[1:]
+data = os.urandom(5000)
+
+def forked(to):
+    if not os.fork():
+        pickle.dump(data, open(to, "wb", 8192))
+        os._exit(0)
+    os.wait()
+
+def file(path):
+    return f"{path}/part" if form == "merge" else path
+
+def write(to, filler):
+    Path("other").write_bytes(bytes(filler))
+    eval(line, globals(), {"to": file(to)})
+    Path("other").unlink()
+
+def save(filler, **options):
+    writer.save(lambda to: write(to, filler), "state", merge=form == "merge", **options)
+
+writer = Writer("w0")
+save(0)
+good, disk = Path(file("state")).read_bytes(), os.statvfs(".")
+check = (lambda to: os.path.getsize(file(to)) == len(good)) if is_checked == "True" else None
+try:
+    save((disk.f_bavail - 1) * disk.f_bsize, check=check)
+except SaveFailed:
+    pass
+print(*(each.name for each in Path().rglob("*") if each.is_file() and each.read_bytes() == good))
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("is_checked", [True, False])
+@pytest.mark.parametrize(
+    ("line", "form"),
+    [
+        ("json.dump(data.hex()[:5000], Path(to).open('w'))", "file"),
+        ("pickle.dump(data, open(to, 'wb', buffering=8192))", "file"),
+        ("pickle.dump(data, gzip.open(to, 'wb'))", "file"),
+        ("pickle.dump(data, lzma.open(to, 'wb'))", "file"),
+        ("numpy.frombuffer(data, 'u1').tofile(to)", "file"),
+        ("warnings.simplefilter('ignore'), pickle.dump(data, open(to, 'wb', 8192))", "file"),
+        ("os.system(f'head -c 5000 /dev/urandom > {to}')", "file"),
+        ("pickle.dump(data, gzip.open(to, 'wb'))", "merge"),
+        ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", "merge"),
+        ("os.fdopen(os.open(to, os.O_CREAT | os.O_WRONLY), 'wb', 8192).write(data)", "merge"),
+        ("forked(to)", "merge"),
+    ],
+)
+def test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save(
+    tmp_path, line, form, is_checked
+):
+    name = "part" if form == "merge" else "state"
+    (holder,) = on_a_small_disk(tmp_path, TORN, line, form, str(is_checked))
+    assert holder == name or (not is_checked and holder == f".ringsum-previous-0-{name}.0")
+
+
+@FORMS
+def test_an_unconfirmed_save_keeps_the_one_before_it_and_no_more(tmp_path, monkeypatch, form):
+    (save, held), writer = saver(form, monkeypatch), Writer("w0")
+    for text in "123":
+        save(writer, tmp_path / "last", text)
+    assert contents(tmp_path) == {"last": held("3")}
+    if form == "merge":
+        assert previous(tmp_path / "last") == held("2")
+    else:
+        assert previous(tmp_path) == {"last": held("2")}
+
+
+def test_what_an_unconfirmed_save_removes_stays_hidden_until_the_next_save(job, tmp_path):
+    (out := tmp_path / "out").mkdir()
+    _, (group,) = start(job, 1)
+    for step in range(1, 5):
+        needless = [out / str(step - 2), out / f"log-{step - 2}"]
+        (out / f"log-{step}").write_text("log")
+        saved = group.save(file_of(str(step)), out / str(step), remove=needless)
+    assert not saved.is_confirmed and {*saved.removed} == {*map(str, needless)}
+    assert [*sorted(contents(out))] == ["3", "4", "log-3", "log-4"]
+    assert previous(out) == {"2": "2", "log-2": "log"}
+
+
+@pytest.mark.parametrize("by", ["check", "ringsum"])
+def test_a_confirmed_save_leaves_nothing_hidden(job, tmp_path, by):
+    (out := tmp_path / "out").mkdir()
+    _, (group,) = start(job, 1)
+    for name in "old", "old", "older", "last", "last":
+        group.save(file_of("1"), out / name, remove=[out / "older"])
+    write, check = (file_of("2"), read) if by == "check" else (OwnWriter(file_of("2")), None)
+    assert group.save(write, out / "last", check=check, remove=[out / "old"]).is_confirmed
+    assert contents(out) == {"last": "2"} and not previous(out)
+
+
+def read(path):
+    return json.loads(Path(path).read_text())
+
+
+@pytest.mark.parametrize("check", [read, lambda _: False, lambda _: np.ones(2).sum() == 3])
+def test_a_failed_check_fails_the_save_on_all_and_changes_nothing(job, tmp_path, check):
+    (out := tmp_path / "out").mkdir()
+    (out / "last").write_text("1")
+    (out / "old").write_text("0")
+    _, groups = start(job)
+    errors = job.errors(
+        groups, lambda g: g.save(file_of("[2"), out / "last", check=check, remove=[out / "old"])
+    )
+    assert [type(each) for each in errors] == [SaveFailed] * 3
+    assert contents(out) == {"last": "1", "old": "0"} and not previous(out)
+
+
+def test_a_check_that_is_no_function_is_refused(job, tmp_path):
+    _, (group,) = start(job, 1)
+    with pytest.raises(TypeError, match="check= takes a function"):
+        group.save(file_of("1"), tmp_path / "last", check=True)

@@ -124,3 +124,18 @@ def test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint(launch, locat
     (location / f"_ringsum/log/{entry:08}.json").write_text("{")
     Folder(location).rollback(10)
     assert_at(launch(1).start()[0].arrays, 10)
+
+
+@pytest.mark.parametrize("purged", [1, 3, 6])
+def test_a_job_resumes_and_rolls_back_after_a_purge_of_its_oldest_files(launch, location, purged):
+    launch().start().save(10, tag="best").save(*range(20, 90, 10)).close()
+    (location / "_ringsum/README").unlink()
+    for entry in range(1, purged + 1):
+        (location / f"_ringsum/log/{entry:08}.json").unlink()
+        for save in location.glob(f"step-*-save-{entry - 1}"):
+            shutil.rmtree(save)
+    assert Folder(location).find().step == 80
+    assert_at((run := launch().start())[0].arrays, 80)
+    run.save(90, 100).close()
+    Folder(location).rollback(90)
+    assert_at(launch().start()[0].arrays, 90)

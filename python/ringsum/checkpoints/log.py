@@ -9,7 +9,7 @@ from typing import Any
 
 from ringsum.checkpoints.errors import Damaged, Refused
 from ringsum.checkpoints.layout import FORMAT, File, digest_of
-from ringsum.core.storage import Storage
+from ringsum.core.storage import Storage, Unlistable
 
 LOG = "_ringsum/log"
 NAME = re.compile(r"step-\d{8,}-run-\d+-save-\d+")
@@ -83,7 +83,9 @@ class Log:
         self._storage, self._location = storage, location
 
     def last(self, known: int = 0) -> Entry:
-        """Found by bisecting names, since a listing may lag. Entries are never removed."""
+        """Found by bisecting names, since a listing may lag."""
+        if not known and not self.has(1):  # A purge of old files may have taken the first ones.
+            known = next(filter(self.has, self.listed()), 0)
         present, absent = known, known + 1
         while self.has(absent):
             present, absent = absent, 2 * absent - known
@@ -91,6 +93,13 @@ class Log:
             middle = (present + absent) // 2
             present, absent = (middle, absent) if self.has(middle) else (present, middle)
         return self.read(present)
+
+    def listed(self) -> list[int]:
+        """The entries' numbers, in order, as far as a listing shows them."""
+        with suppress(Unlistable):
+            names = filter(re.compile(r"[0-9]{8,}\.json").fullmatch, self._storage.children(LOG))
+            return sorted(int(name.removesuffix(".json")) for name in names)
+        return []
 
     def has(self, number: int) -> bool:
         return self._storage.stat(_path(number)) is not None

@@ -1,12 +1,11 @@
 """What a folder really holds. After a copy or a restore, that may not be what its log says."""
 
-import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 
 from ringsum.checkpoints.errors import Damaged
-from ringsum.checkpoints.log import LOG, NAME, Checkpoint, Entry, Log, place_of
+from ringsum.checkpoints.log import NAME, Checkpoint, Entry, Log, place_of
 from ringsum.core.storage import Storage, Unlistable
 
 
@@ -23,8 +22,7 @@ class Stock:
 
     @cached_property
     def highest_entry(self) -> int:
-        names = filter(re.compile(r"[0-9]{8,}\.json").fullmatch, self._children(LOG))
-        return max((int(name.removesuffix(".json")) for name in names), default=0)
+        return max(self._log.listed(), default=0)
 
     @property
     def highest_number(self) -> int:

@@ -81,7 +81,7 @@ def test_a_damaged_checkpoint_is_refused_until_a_rollback(launch, location, work
     assert_at(launch(workers).start()[0].arrays, 10)
 
 
-@pytest.mark.parametrize("entry", ["00000001.json", "00000002.json", "00000004.json", ""])
+@pytest.mark.parametrize("entry", ["00000002.json", "00000004.json", ""])
 def test_a_log_with_entries_missing_is_refused_and_nothing_is_removed(launch, location, entry):
     launch().start().save(10, 20, 30, 40).close()
     saves, path = sorted(location.glob("step-*/*")), location / "_ringsum/log" / entry

@@ -12,10 +12,11 @@ from s3_server import KEY, SECRET, client_of
 
 @contextmanager
 def flat_s3():
-    """Its `refusal(method, key)` may return a status to answer with."""
+    """Its `refusal(method, key)` may return a status to answer with. It refuses `expired` keys."""
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.socket.listen(128)
         server.keys, server.refusal = {}, lambda method, key: None
+        server.expired = set()
         threading.Thread(target=server.serve_forever, daemon=True).start()
         environment = {"AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
         environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{server.server_port}"
@@ -28,7 +29,8 @@ class _Handler(BaseHTTPRequestHandler):
     def answer(self):
         url, body = urlsplit(self.path), self.rfile.read(int(self.headers["Content-Length"] or 0))
         key = unquote(url.path).removeprefix("/tests").removeprefix("/")
-        refusal = self.server.refusal(self.command, key)
+        is_expired = any(f"={k}/" in self.headers["Authorization"] for k in self.server.expired)
+        refusal = 400 if is_expired else self.server.refusal(self.command, key)
         status, body = (refusal, b"") if refusal else self.perform(key, parse_qs(url.query), body)
         self.send_response(status)
         for header in ("Content-Length", len(body)), ("Last-Modified", formatdate(usegmt=True)):

@@ -1,6 +1,7 @@
 """What an object store does, and a disk does not, stops no job."""
 
 import itertools
+import os
 import subprocess
 import sys
 from contextlib import suppress
@@ -44,6 +45,15 @@ def test_a_wrong_key_fails_the_launch_at_once(launch, server):
     server.refusal = lambda method, key: 403
     with pytest.raises(Unavailable, match="too few workers"):
         launch().start()
+
+
+def test_a_job_takes_the_keys_that_its_script_has_renewed_and_keeps_its_endpoint(launch, server):
+    run = launch(1).start().save(10)
+    server.expired.add(os.environ["AWS_ACCESS_KEY_ID"])
+    with flat_s3() as another, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_ACCESS_KEY_ID", "renewed")
+        run.save(20).close()
+    assert any("step-00000020" in key for key in server.keys) and not another.keys
 
 
 def test_a_resume_outlasts_dropped_connections_from_its_first_request(launch, server):

@@ -1,8 +1,10 @@
 """Storage on which a job can run also lets it resume."""
 
 import errno
+import os
 
 import pytest
+from ringsum.checkpoints import Refused
 from simulated_run import assert_at
 
 
@@ -27,3 +29,13 @@ def test_a_resume_outlasts_a_full_disk(launch, code):
         worker.mount.fail(code, lambda verb, _, name=worker.name: is_first_write(name, verb))
     assert_at(run.start()[0].arrays, 1)
     assert len(refused) == 3
+
+
+@pytest.mark.parametrize("number", [errno.ENOSYS, errno.EPERM])
+def test_a_folder_without_hard_links_is_refused_by_that_name(launch, monkeypatch, number):
+    def refuse(*_):
+        raise OSError(number, os.strerror(number))
+
+    monkeypatch.setattr(os, "link", refuse)
+    with pytest.raises(Refused, match="has no hard links"):
+        launch().start()

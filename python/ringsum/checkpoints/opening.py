@@ -14,6 +14,7 @@ from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
+from ringsum.core.storage import NoHardLinks
 
 NEW_FOLDER = "new-folder"
 _PROBES_READ = 3
@@ -66,7 +67,10 @@ class Probing(Survey):
         last = member.folder.log.last()
         is_expected = restarts.expects_a_folder()
         is_missing = not last.number and is_expected and storage.stat(MARK) is None
-        storage.create(probe := _probe(member, member.name), b"first")
+        try:
+            storage.create(probe := _probe(member, member.name), b"first")
+        except NoHardLinks as error:
+            raise Refused(str(error)) from None
         if storage.create(probe, b"second") or bytes(storage.read(probe)) != b"first":
             raise Refused(
                 f"{member.folder.location} lets a file be created twice, so two runs could "

@@ -6,6 +6,7 @@ that the worker forks would hang in its own first use of obstore.
 
 import os
 import pickle
+import re
 import signal
 import socket
 import subprocess
@@ -23,6 +24,7 @@ from obstore.store import from_url
 _START = (
     "import runpy, sys; sys.path += sys.argv[2:]; runpy.run_path(sys.argv[1], None, '__main__')"
 )
+_CREDENTIAL = re.compile(r"(AWS|AZURE|GOOGLE)_\w*(KEY|TOKEN|SECRET|CREDENTIALS)")
 
 
 class Failed(Exception):
@@ -47,6 +49,13 @@ class Helper:
         if self._door:
             self._door.close()
         self._door, self._lock = None, threading.Lock()
+
+    def with_new_credentials(self) -> "Helper | None":
+        """If the script has since changed them in its environment. The endpoint stays the same."""
+        kept = {k: v for k, v in self._environment.items() if not _CREDENTIAL.match(k)}
+        renewed = kept | {k: v for k, v in os.environ.copy().items() if _CREDENTIAL.match(k)}
+        is_same = renewed == self._environment
+        return None if is_same else _helper(os.getpid(), frozenset(renewed.items()))
 
     def ask(self, url: str, verb: str, *arguments: object) -> Any:
         ours, theirs = _pair()

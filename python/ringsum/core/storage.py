@@ -34,6 +34,11 @@ class Unlistable(OSError):
     """obstore lists no folder in which anyone has made a key such as "exp//config.yaml"."""
 
 
+class NoHardLinks(OSError):
+    """Without them a file cannot appear whole, and only if its name is free."""
+
+
+_NO_LINKS = errno.ENOSYS, errno.ENOTSUP, errno.EPERM
 _PASSING = errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOSPC, errno.EDQUOT
 _BUSY = "408", "429", "500", "502", "503", "504"
 _DROPPED = re.compile("IncompleteMessage|Canceled|ChannelClosed|ConnectionReset|BrokenPipe")
@@ -94,9 +99,18 @@ class Disk:
                 file.write(view[done:])
                 file.flush()
                 os.fsync(file.fileno())
-            with suppress(FileExistsError):
+            try:
                 os.link(draft, self._root / name)
                 is_ours = True
+            except FileExistsError:
+                pass
+            except OSError as error:
+                if error.errno not in _NO_LINKS:
+                    raise
+                raise NoHardLinks(
+                    f"the file system of {self._root} has no hard links ({error.strerror}), which "
+                    "checkpoints need. If it is a mounted bucket, give the bucket's URL instead"
+                ) from error
         for folder in Path(name).parents:  # Whoever made them may not have synced them yet.
             sync(self._root / folder)
         with suppress(PermissionError):
@@ -215,10 +229,14 @@ class Bucket:
                 self.remove(f"{folder}/{name}")
 
     def _ask(self, verb: str, *arguments: object) -> Any:
+        helper = self._helper
         try:
-            answer = self._helper.ask(self._url, verb, *arguments)
+            answer = helper.ask(self._url, verb, *arguments)
         except object_store.Failed as failure:
             kind, text = failure.args[0], _brief(failure.args[1])
+            if kind not in _ERRORS and (renewed := helper.with_new_credentials()):
+                self._helper = renewed
+                return self._ask(verb, *arguments)
             # obstore gives these only as text. At a first launch, silence may be a wrong endpoint.
             is_there = self._has_answered or is_restart() or _DROPPED.search(failure.args[1])
             status = re.search(r"status code: (\d{3})", text)

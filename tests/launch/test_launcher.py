@@ -50,6 +50,12 @@ def test_the_lines_of_a_replicas_processes_do_not_mix(tmp_path):
     assert sorted(done.stdout.splitlines()) == [f"[w{r // 2}] rank {r} of 4" for r in range(4)]
 
 
+@pytest.mark.parametrize("group", ["job", "replica"])
+def test_each_process_of_a_host_has_a_local_rank_of_its_own(group):
+    done = run("echo $LOCAL_RANK", "-n2", "--processes=2", f"--group={group}")
+    assert sorted(done.stdout.splitlines()) == [f"[w{r // 2}] {r}" for r in range(4)]
+
+
 def test_survivors_finish_and_the_exit_code_tells_of_the_death(tmp_path):
     script = f"""
         if [ $RINGSUM_RANK = 0 ]; then echo $$ > {tmp_path}/pid; kill -9 $$; fi

@@ -1,9 +1,9 @@
 """Runs the processes of one replica: replica.py PROCESSES COMMAND...
 
 With RINGSUM_REPLICA they are a process group of their own, as under `torchrun --standalone`.
-Otherwise their ranks count up from RANK and LOCAL_RANK. Unlike torchrun it keeps them in its
-process group, so that a signal reaches them all, and it ends as the one that failed did. It needs
-nothing but the standard library.
+Otherwise their ranks count up from RANK. Their local ranks, which choose their GPUs, always count
+up from LOCAL_RANK. Unlike torchrun it keeps them in its process group, so that a signal reaches
+them all, and it ends as the one that failed did. It needs nothing but the standard library.
 """
 
 import math
@@ -34,7 +34,7 @@ def main(processes: int, command: list[str]) -> int:
         if env.get("RINGSUM_REPLICA"):
             env |= dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE"], str(processes))
             env |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(reserved.getsockname()[1])}
-            env |= {"GLOO_SOCKET_IFNAME": "lo", "RANK": "0", "LOCAL_RANK": "0"}
+            env |= {"GLOO_SOCKET_IFNAME": "lo", "RANK": "0"}
         ranks = {key: int(env[key]) for key in ("RANK", "LOCAL_RANK")}
         relays: list[threading.Thread] = []
         running = {

@@ -63,7 +63,8 @@ class Layout(NamedTuple):
         """For one worker of a host. A script that has one group says itself what a worker is."""
         rank = host * self.workers + index
         step = self.processes if self.processes and self.is_one_group else 1
-        env = {WORKER: f"w{rank}", "RANK": str(rank * step), "LOCAL_RANK": str(index * step)}
+        local_rank = index * (self.processes or 1)
+        env = {WORKER: f"w{rank}", "RANK": str(rank * step), "LOCAL_RANK": str(local_rank)}
         if not self.is_one_group:
             env |= {"RINGSUM_NAME": f"w{rank}", "RINGSUM_RANK": str(rank)}
             env |= {"RINGSUM_REPLICA": str(rank)} if self.processes else {}

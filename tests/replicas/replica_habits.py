@@ -9,6 +9,7 @@ import time
 import weakref
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import timedelta
 from pathlib import Path
 
 from forked_replicas import WIDTH, build, log, main, once, replica, run, train, until, wrap
@@ -20,12 +21,24 @@ import torch
 import torch.distributed as dist
 from ringsum.replicas import DataParallel
 from ringsum.replicas import state as shared_state
+from ringsum.replicas.place import Place, group_of
 from ringsum.torch import Unsupported
+from ringsum.torch.private import timeout_of
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.utils.data import DataLoader, DistributedSampler
+
+
+def a_replicas_own_groups_wait_as_long_as_the_scripts():
+    def script(_):
+        group = dist.new_subgroups(2, timeout=timedelta(hours=2))[0]
+        assert timeout_of(Place(group, own_ranks=False).new_group()) == timedelta(hours=2)
+        dist.group.WORLD._get_backend(torch.device("cpu")).options._timeout = timedelta(hours=3)
+        assert timeout_of(group_of(2, torch.device("cpu"))) == timedelta(hours=3)
+
+    assert not any(run(script))
 
 
 def ranks_samplers_and_sums_mean_the_job():

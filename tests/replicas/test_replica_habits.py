@@ -15,6 +15,7 @@ def run():
     [
         "ranks_samplers_and_sums_mean_the_job",
         "a_separate_launch_is_refused_unless_the_script_knows_of_it",
+        "a_replicas_own_groups_wait_as_long_as_the_scripts",
         "layouts_that_cannot_work_are_refused",
         "a_misuse_is_refused one.weight",
         "a_misuse_is_refused Loader",

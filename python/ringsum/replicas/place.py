@@ -7,6 +7,7 @@ a *separate* launch, which sets RINGSUM_REPLICA, each replica has a default grou
 import os
 from collections.abc import Mapping
 from contextlib import AbstractContextManager, nullcontext
+from datetime import timedelta
 from itertools import chain
 from typing import Any
 
@@ -15,7 +16,7 @@ import torch.distributed as dist
 
 from ringsum.core import launchers
 from ringsum.core.errors import SettingError
-from ringsum.torch import backend
+from ringsum.torch import backend, private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.placing import placed
 
@@ -71,7 +72,7 @@ class Place:
         """Another of this replica's processes, apart from the script's own collectives."""
         ranks = [[*each] for each in self._replicas]
         backend = backend or dist.get_backend(self.group)
-        return dist.new_subgroups_by_enumeration(ranks, backend=backend)[0]
+        return dist.new_subgroups_by_enumeration(ranks, _timeout(self.group), backend)[0]
 
 
 def group_of(replica: Any, device: torch.device) -> Any:
@@ -86,7 +87,14 @@ def group_of(replica: Any, device: torch.device) -> Any:
     kind = None
     if dist.get_backend() == backend.NAME:
         kind = "nccl" if device.type == "cuda" else "gloo"
-    return dist.new_subgroups(replica, backend=kind)[0]
+    return dist.new_subgroups(replica, timeout=_timeout(dist.group.WORLD), backend=kind)[0]
+
+
+def _timeout(group: Any) -> timedelta:
+    """The script's own, which a new group would not inherit."""
+    if dist.get_backend(group) == backend.NAME:
+        return timedelta(seconds=group.collectives.timeout)
+    return private.timeout_of(group)
 
 
 def rank() -> int:

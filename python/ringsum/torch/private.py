@@ -7,6 +7,7 @@ import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import fields, is_dataclass
+from datetime import timedelta
 from functools import partial
 from typing import Any, TypeGuard, cast
 
@@ -299,3 +300,8 @@ def takes_hooks(optimizer: torch.optim.Optimizer) -> bool:
 def weight_in_join(model: DistributedDataParallel | None) -> float:
     """Under `join()`, a rank that has run out of data calls the hook outside a backward pass."""
     return float(is_running() or getattr(model, "_divide_by_initial_world_size", True))
+
+
+def timeout_of(group: Any) -> timedelta:
+    """How long the collectives of a group on Gloo or NCCL wait."""
+    return cast(timedelta, group._get_backend(group._device_types[0]).options._timeout)

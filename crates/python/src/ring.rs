@@ -295,6 +295,10 @@ impl Ring {
         py.detach(|| self.ring.is_sitting_out())
     }
 
+    fn is_in_a_live_ring(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_in_a_live_ring())
+    }
+
     fn members(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members())
     }

@@ -141,6 +141,10 @@ class Ring:
         """Has the call under way, or else the next, raise `Cancelled`. Any thread may call this."""
         self._core.cancel()
 
+    def is_in_a_live_ring(self) -> bool:
+        """Whether this worker is a member of a ring that no fault has stopped."""
+        return self._core.is_in_a_live_ring()
+
     def is_replaced(self) -> bool | None:
         """Whether another run has taken this one's place. None if the coordinator is silent."""
         return self._core.is_replaced()

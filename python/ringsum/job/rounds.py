@@ -140,6 +140,7 @@ class Rounds:
             if replica:
                 stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel
+            self._watchdog.is_in_a_live_ring = exchange.ring.is_in_a_live_ring
             self._watchdog.is_stuck = lambda: exchange.is_stuck
             self._checkpoints.open(exchange.ring)
             while not self._ending:

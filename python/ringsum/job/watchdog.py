@@ -31,6 +31,8 @@ class Watchdog:
         self.gives_up = threading.Event()
         self.cancel: Callable[[], None] = lambda: None
         """Ends the ring's call that is under way."""
+        self.is_in_a_live_ring: Callable[[], bool] = lambda: False
+        """Such a ring will itself say that the job has ended, however long its step takes."""
         self.is_stuck: Callable[[], bool] = lambda: True
         """Not while the ring only waits for a live worker's score, after which it will save."""
 
@@ -61,14 +63,15 @@ class Watchdog:
 
     def _watch(self) -> None:
         quiet = 0.0
-        # Looks grow rarer, since a thousand workers may be waiting for one slow step.
+        # Looks grow rarer, since a thousand workers may be waiting to join.
         while not self._is_closed.wait(min(max(_SECONDS_OF_QUIET, quiet / 2), 15.0)):
             quiet = time.monotonic() - self._heard_at
             waited = min(quiet, time.monotonic() - self._worked_at)
             is_told_to_go = (
                 min(waited, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
             )
-            if (is_told_to_go and self.is_stuck()) or (quiet > _SECONDS_OF_QUIET and self.final()):
+            is_cut_off = quiet > _SECONDS_OF_QUIET and not self.is_in_a_live_ring()
+            if (is_told_to_go and self.is_stuck()) or (is_cut_off and self.final()):
                 self.gives_up.set()
                 self.cancel()
 

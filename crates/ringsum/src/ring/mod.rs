@@ -107,6 +107,13 @@ impl Ring {
         self.node.state.lock().worker.behind(self.node.now())
     }
 
+    /// Whether we are a member of a ring that no fault has stopped.
+    pub fn is_in_a_live_ring(&self) -> bool {
+        let state = self.node.state.lock();
+        let consensus = state.worker.consensus();
+        consensus.rank().is_some() && !consensus.is_stopped()
+    }
+
     pub fn members(&self) -> Vec<String> {
         let view = self.node.state.lock().worker.consensus().view().clone();
         view.members.iter().map(|member| member.worker.name.clone()).collect()

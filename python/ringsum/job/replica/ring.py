@@ -88,6 +88,10 @@ class ReplicaRing:
         if self.real:
             self.real.cancel()
 
+    def is_in_a_live_ring(self) -> bool:
+        """The other processes say yes, since the first looks out for them."""
+        return not self.real or self.real.is_in_a_live_ring()
+
     def is_replaced(self) -> Any:
         return self.real.is_replaced()
 

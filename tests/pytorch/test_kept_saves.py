@@ -6,7 +6,7 @@ import os
 
 import pytest
 import torch
-from open_bugs import is_open
+from ringsum.core.errors import SettingError
 from torch import nn
 
 
@@ -37,15 +37,22 @@ def test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out
     assert kept(tmp_path) == [5, 7, 9, 20]
 
 
-@is_open("each-restart-keeps-one-more-save")
 def test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes(launch, tmp_path, monkeypatch):
     def refuse(*_, **__):
         raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
 
     monkeypatch.setattr(os, "setxattr", refuse)
+    monkeypatch.setenv("RINGSUM_KEEP_REPLACED", "3")
     for number in range(5):
         launch(1, resumes=number > 0)
-    assert len(kept(tmp_path)) == 3
+    assert kept(tmp_path) == [2, 3, 4]
+
+
+@pytest.mark.parametrize("text", ["0", "-1", "all"])
+def test_a_bad_limit_on_kept_saves_is_refused_before_training(wrap, monkeypatch, text):
+    monkeypatch.setenv("RINGSUM_KEEP_REPLACED", text)
+    with pytest.raises(SettingError, match="RINGSUM_KEEP_REPLACED"):
+        wrap(nn.Linear(4, 1))
 
 
 def test_a_save_after_a_load_of_other_weights_is_not_outgrown(wrap, launch, tmp_path):

@@ -15,7 +15,7 @@ from typing import Any
 from ringsum.core import drafts, files
 from ringsum.core.awaiting import Check, fill, is_confirmable, read_back
 from ringsum.core.drafts import Draft
-from ringsum.core.errors import Error, SaveFailed, WorkerLost
+from ringsum.core.errors import Error, SaveFailed, SettingError, WorkerLost
 from ringsum.core.lineage import Lineage, is_outgrown
 from ringsum.core.previous import of_removed_files, previous_of
 
@@ -60,7 +60,7 @@ class Writer:
         self.name, self.store_timeout, self._is_replaced = name, store_timeout, is_replaced
         self.note_save: Callable[[str, float], None] = lambda name, seconds: None
         """For the job's record."""
-        self.lineage = Lineage()
+        self.lineage, self._most_kept = Lineage(), _most_kept()
         self._announce: Callable[[Path | None], bool] = lambda _: True
         self._began = time.monotonic()
         self._written: dict[Path, files.Stamp] = {}
@@ -199,7 +199,9 @@ class Writer:
                 draft.take(old)
             del copies[:-_AMENDED_KEPT]
         for each in replaced:
-            for old in [*filter(is_outgrown, _kept_beside(each).values())][:-_OUTGROWN_KEPT]:
+            kept = [*_kept_beside(each).values()]
+            outgrown = [*filter(is_outgrown, kept)][:-_OUTGROWN_KEPT]
+            for old in kept[: -self._most_kept] if self._most_kept else outgrown:
                 with suppress(OSError):  # The save is in place.
                     draft.take(old)
         for folder in taken:
@@ -265,6 +267,15 @@ class Writer:
         logger.warning(
             "%s: this run did not write %s, so that is kept as %s", self.name, path, kept.name
         )
+
+
+def _most_kept() -> int | None:
+    # Gains a bound on the disk that restarts take. Off since the oldest file may be a whole other
+    # run's. Set it if every launch resumes. See journal/confirming-a-save.md.
+    text = os.environ.get("RINGSUM_KEEP_REPLACED", "").strip()
+    if text and not (text.isdecimal() and int(text)):
+        raise SettingError(f"RINGSUM_KEEP_REPLACED must be a number from 1 up, and is {text!r}")
+    return int(text) if text else None
 
 
 def kept_stem(path: Path) -> str:

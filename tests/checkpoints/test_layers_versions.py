@@ -4,7 +4,6 @@ import json
 from types import SimpleNamespace
 
 import torch
-from open_bugs import is_open
 from ringsum.checkpoints import Checkpoints, Folder
 from ringsum.job.state import State, encoded, load_checkpoint
 from ringsum.tools.export import Part
@@ -31,7 +30,6 @@ def test_a_state_dict_that_has_passed_through_a_load_is_described_as_before():
     assert encoded("kept", loaded)[0] == encoded("kept", {"best": best})[0]
 
 
-@is_open("an-export-loses-the-layers-versions")
 def test_a_copy_of_a_state_dict_keeps_the_layers_versions():
     code, _ = encoded("kept", {"best": nn.BatchNorm1d(1).state_dict()})
     assert hasattr(Unpacking(json.dumps(code).encode()).state()["best"], "_metadata")

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import ringsum
 from copied_models import Model, Training
-from open_bugs import is_open
 from support import until
 
 
@@ -93,7 +92,6 @@ def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy(j
         result_of(job, job.start(job.join, "x0", state=resized(Model(1), 100), **settings), rings)
 
 
-@is_open("a-copy-spoils-the-majoritys-check")
 def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard(job):
     models = [resized(Model(0), 100) for _ in range(3)]
 

@@ -7,7 +7,7 @@ import torch
 from job_scripts import Script, variant
 from replica_crews import OnReplicas
 from ringsum.job import seed_everything
-from ringsum.torch import Batches, Stream
+from ringsum.torch import Batches, InPlace, Stream
 from test_job_objects import FORMS, KINDS, giving
 from torch import nn
 from torch.nn.functional import cross_entropy
@@ -76,6 +76,8 @@ def script_of(drawn):
 
 class Zipped:
     """An average that relies on the order of its dict."""
+
+    meaning = InPlace
 
     def __init__(self, shadow):
         self.shadow = shadow

@@ -93,7 +93,7 @@ class Script:
 
     def main(self):
         options = {"bits": 32, "save_every": 10, "log": lambda r: self.record("log", **r)}
-        options |= {"checkpoints": "exp", "state": self.state, **self.options}
+        options |= {"checkpoints": "exp", "state": declared(self.state), **self.options}
         self.job = Job(self.model, self.optimizer, **options)
         self.add_tasks()
         turns = [self._recording(turn, *pair) for turn, pair in enumerate(self.turns())]
@@ -126,6 +126,11 @@ class Script:
         objects = {"model": self.model, **dict(enumerate(optimizers)), **self.state}
         states = {k: v.state_dict() if hasattr(v, "state_dict") else v for k, v in objects.items()}
         return states | {"step": self.job.step}
+
+
+def declared(state):
+    """A test's object names its `InPlace` or `ByValue` as its `meaning`."""
+    return {k: v.meaning(v) if getattr(v, "meaning", None) else v for k, v in state.items()}
 
 
 def variant(script, **attributes):

@@ -6,7 +6,6 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
-from open_bugs import is_open
 from ringsum.core.errors import BROKEN
 from ringsum.job.hyperparameters import Hyperparameters
 from ringsum.torch import Stream
@@ -19,6 +18,7 @@ from torch.optim.lr_scheduler import (
     LinearLR,
     OneCycleLR,
     ReduceLROnPlateau,
+    SequentialLR,
 )
 
 RESUMED, STEPS = 8, 16
@@ -86,13 +86,6 @@ class Own:
         self.saved = state
 
 
-def in_a_dict(rate):
-    def move(self, step):
-        self.optimizer.param_groups[0]["lr"] = self.state["rates"]["peak"] / (step + 2)
-
-    return variant(Scheduled, rate=rate, schedulers={"rates": lambda _: {"peak": rate}}, move=move)
-
-
 def each_fourth_step(length):
     def move(self, step):
         if step % 4 == 3:
@@ -107,29 +100,37 @@ PLATEAU = variant(
 )
 DECAY = {"decay": partial(ExponentialLR, gamma=0.9)}
 NONE = variant(Scheduled, schedulers={})
+
+
+def in_a_row(optimizer):
+    return SequentialLR(optimizer, [LinearLR(optimizer), CosineAnnealingLR(optimizer, 20)], [10])
+
+
 FOLLOWED = {
-    "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
-    "its growth": [one(CosineAnnealingWarmRestarts, T_0=3, T_mult=each) for each in (1, 2)],
-    "a cycle of momentum": [one(OneCycleLR, max_lr=0.1, total_steps=each) for each in (9, 20)],
-    "another class": [one(ExponentialLR, gamma=0.5), one(CosineAnnealingLR, T_max=20)],
     "no scheduler": [one(CosineAnnealingLR, T_max=RESUMED), NONE],
     "the rate of two schedulers": [warming(20), warming(20, rate=0.03)],
-    "one of two that are stepped together": [
-        variant(Scheduled, schedulers={"up": LinearLR, "down": partial(ExponentialLR, gamma=each)})
-        for each in (0.5, 0.9)
-    ],
-    "a function's length": [each_fourth_step(2), each_fourth_step(5)],
+    "the rate of a sequence": [one(in_a_row), one(in_a_row, 0.03)],
+    "the rate of a plateau": [PLATEAU, variant(PLATEAU, rate=0.03)],
+    "the rate of restarts": [one(CosineAnnealingWarmRestarts, each, T_0=3) for each in (0.1, 1.0)],
     "no plateau": [PLATEAU, NONE],
     "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
 }
 REFUSED = {
+    "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
+    "its growth": [one(CosineAnnealingWarmRestarts, T_0=3, T_mult=each) for each in (1, 2)],
+    "a cycle of momentum": [one(OneCycleLR, max_lr=0.1, total_steps=each) for each in (9, 20)],
+    "another class": [one(ExponentialLR, gamma=0.5), one(CosineAnnealingLR, T_max=20)],
+    "a rate above a floor": [one(CosineAnnealingLR, x, T_max=20, eta_min=0.01) for x in (0.1, 1.0)],
+    "one of two that are stepped together": [
+        variant(Scheduled, schedulers={"up": LinearLR, "down": partial(ExponentialLR, gamma=each)})
+        for each in (0.5, 0.9)
+    ],
     "the length of one of two schedulers": [warming(5), warming(13)],
     "a period that is stepped in fractions": [in_fractions(2), in_fractions(5)],
     "the rate of its own class": [one(Own), one(Own, 0.01)],
     "a setting of its own class": [
         variant(one(Own, half_life=each), options={"config": {"life": each}}) for each in (4, 9)
     ],
-    "a rate that a dict holds too": [in_a_dict(0.1), in_a_dict(0.01)],
     "a new cosine": [NONE, one(CosineAnnealingLR, T_max=STEPS)],
     "a plateau for a cosine": [one(CosineAnnealingLR, T_max=RESUMED), PLATEAU],
     "a cosine for a plateau": [PLATEAU, one(CosineAnnealingLR, T_max=STEPS)],
@@ -211,21 +212,37 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is
 
     old = variant(NONE, options={"start_from": saved})
     launch(variant(old, steps=2, main=saving_no_rates if is_old_folder else old.main), 1).ends()
-    crew = resumed(launch, old, variant(old, rate=0.05)).ends()
+    crew = resumed(launch, old, variant(old, rate=0.05)).ends(BROKEN if is_old_folder else 0)
     rates = [event["values"][0] for event in crew.events("settings")]
-    assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))
+    assert rates == pytest.approx(
+        [0.002] * RESUMED + [0.05] * (STEPS - RESUMED) * (not is_old_folder)
+    )
 
 
-@is_open("other-schedulers-kept-the-old-rate")
-def test_a_function_that_had_not_run_out_gives_its_new_rate_at_once(launch):
-    crew = resumed(launch, each_fourth_step(4), each_fourth_step(5)).ends()
-    assert crew.events("settings")[RESUMED]["values"][0] == pytest.approx(0.06)
+def test_a_changed_scheduler_is_refused_at_once_with_no_offer_to_accept_it(launch):
+    launch(variant(one(CosineAnnealingLR, T_max=RESUMED), steps=RESUMED), 1).ends()
+    output = launch(one(CosineAnnealingLR, T_max=STEPS), 1).ends(BROKEN).output()
+    assert "cannot tell what rate" in output and "T_max" not in output
 
 
-@is_open("an-own-schedulers-change-went-unseen")
-def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
-    launch(variant(one(Own), steps=RESUMED), 1).ends()
-    assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [(each_fourth_step(4), each_fourth_step(5)), (one(Own), one(Own, half_life=9))],
+    ids=["a function", "its own class"],
+)
+def test_a_change_to_code_gives_the_rates_of_a_resume_in_plain_pytorch(launch, old, new):
+    old, new = variant(old, options={}), variant(new, options={})
+    launch(variant(old, steps=RESUMED), 1).ends()
+    crew, before, after, expected = launch(new, 1).ends(), old(), new(), []
+    for step in range(STEPS):
+        if step == RESUMED:
+            after.optimizer.load_state_dict(before.optimizer.state_dict())
+            after.state["scheduler"].load_state_dict(before.state["scheduler"].state_dict())
+        plain = before if step < RESUMED else after
+        expected.append(pytest.approx(plain.settings()))
+        plain.optimizer.step()
+        plain.move(step)
+    assert [event["values"] for event in crew.events("settings")] == expected
 
 
 @pytest.mark.parametrize("has_finite_between", [False, True])

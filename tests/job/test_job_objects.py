@@ -1,4 +1,4 @@
-"""A script's own object is, after a resume or a copy, as if nothing had happened."""
+"""A script's own object is, after a resume or a copy, as if nothing had happened. Or it is refused."""
 
 import os
 
@@ -6,17 +6,18 @@ import numpy as np
 import pytest
 import torch
 from crews import launch  # noqa: F401
-from job_scripts import Script, variant
-from open_bugs import is_open
+from job_scripts import Script, declared, variant
 from ringsum.job.checks import Checks
 from ringsum.job.modes import Modes
 from ringsum.job.state import State
+from ringsum.torch import ByValue, InPlace, JobError, Unsupported
 from torch import nn
 
 
 def state_with(part):
     model = nn.Linear(2, 2)
-    return State({"model": model, "optimizer": torch.optim.SGD(model.parameters()), "part": part})
+    optimizer = torch.optim.SGD(model.parameters())
+    return State({"model": model, "optimizer": optimizer, **declared({"part": part})})
 
 
 def copy(theirs, ours):
@@ -42,8 +43,7 @@ def check(make):
                 late.score()
                 late.step(step)
                 assert late.shown() == unbroken.shown()
-                with ours.as_told(theirs.whereabouts()):
-                    assert ours.tensors()[0] == theirs.tensors()[0]
+                assert ours.tensors()[0] == theirs.tensors()[0]
         copy(ours, state_with(third := make()))
         for step in range(steps + 4, steps + 8):
             unbroken.step(step)
@@ -53,6 +53,8 @@ def check(make):
 
 class Shared:
     """Something else, such as a criterion, holds its tensor too."""
+
+    meaning = InPlace
 
     def __init__(self):
         super().__init__()
@@ -114,6 +116,8 @@ def test_a_shared_tensor_is_filled_however_its_object_gives_it(form, is_bare):
 
 
 class Copying(Shared):
+    meaning = None
+
     def load_state_dict(self, state):
         self.one.copy_(state.pop("one"))
         self.other.copy_(state.pop("other"))
@@ -131,11 +135,14 @@ class SwappingAndCopying(Swapping, Copying):
 
 
 class Zeroing(Shared):
+    meaning = None
+
     def load_state_dict(self, state):
         self.one.zero_().add_(state["one"])
 
 
 class ZeroingLayer(Shared, nn.Module):
+    meaning = None
     state_dict, load_state_dict = nn.Module.state_dict, nn.Module.load_state_dict
 
     def __init__(self):
@@ -162,6 +169,8 @@ class Tied(Shared):
 
 
 class TiedLater(Shared):
+    meaning = ByValue
+
     def step(self, step):
         if not step:
             self.one = self.other = torch.ones(2)
@@ -181,6 +190,8 @@ class FromAnArrayAndReplaced(ReplacedForAll):
 
 
 class Window(Shared):
+    meaning = ByValue
+
     def __init__(self):
         self.one, self.other, self.held = (torch.zeros(2) for _ in range(3))
 
@@ -192,6 +203,8 @@ class Window(Shared):
 
 
 class TiedAtFirst(Shared):
+    meaning = ByValue
+
     def __init__(self):
         super().__init__()
         self.one = self.other
@@ -209,6 +222,8 @@ class Overlapping(Shared):
 
 
 class Staged(Shared):
+    meaning = ByValue
+
     def __init__(self):
         self.held = torch.arange(6.0).view(3, 2)
         self.one, self.other = self.held[0], self.held[0]
@@ -237,6 +252,8 @@ class PutAside(Shared):
 
 
 class StagedArrays(Shared):
+    meaning = ByValue
+
     def __init__(self):
         super().__init__()
         self.held = np.arange(6.0).reshape(3, 2)
@@ -246,15 +263,66 @@ class StagedArrays(Shared):
         self.one = torch.from_numpy(self.held[step // 2 % 3])
 
 
-KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
-KINDS += [Window, TiedAtFirst, ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
+KINDS = [Copying, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, TiedLater, Window]
+KINDS += [TiedAtFirst, Overlapping, Staged, StagedAndCloning, StagedArrays]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_object_goes_on_after_a_load_as_if_unbroken(kind):
+    check(kind)
+
+
+@pytest.mark.parametrize("kind", [Shared, ExtraState, Staged, StagedAndCloning, StagedArrays])
+def test_an_object_whose_load_replaces_a_tensor_is_refused_until_it_says_what_it_means(kind):
+    with pytest.raises(Unsupported, match=r"part/.*one, .*ByValue\(part\).* InPlace\(part\)"):
+        state_with(variant(kind, meaning=None)())
+
+
+def test_an_object_whose_load_clones_cannot_be_in_place():
+    with pytest.raises(
+        Unsupported, match=r"ByValue\(part\) if nothing else holds it, or it is a constant\."
+    ):
+        state_with(variant(StagedAndCloning, meaning=InPlace)())
 
 
 @pytest.mark.parametrize(
-    "kind", [*KINDS, TiedLater, PutAside, StagedArrays, FromAnArrayAndReplaced]
+    "kind", [Swapping, Tied, ReplacedForAll, FromAnArrayAndReplaced, MovedByAScore, PutAside]
 )
-def test_an_object_goes_on_after_a_load_as_if_unbroken(kind):
-    check(kind)
+def test_a_tensor_that_is_replaced_though_it_is_in_place_is_refused_before_any_save(kind):
+    state = state_with(part := kind())
+    with pytest.raises(JobError, match="was replaced, though part is InPlace"):
+        for step in range(4):
+            part.score(), part.step(step), state.tensors()
+
+
+def test_one_new_tensor_under_two_keys_is_refused_since_a_load_would_part_them():
+    state = state_with(
+        part := variant(TiedLater, meaning=None, load_state_dict=Copying.load_state_dict)()
+    )
+    part.step(0)
+    with pytest.raises(JobError, match="under another key"):
+        state.tensors()
+
+
+def test_an_object_that_is_empty_at_the_start_or_gives_copies_needs_no_declaration():
+    class Late(Window):
+        meaning = None
+
+        def state_dict(self):
+            return {"one": self.one.clone(), "other": self.other.clone()}
+
+    check(Late)
+
+
+def test_a_job_refuses_an_undeclared_meaning_before_its_first_step(launch):
+    crew = launch(keeping(variant(Shared, meaning=None)), 2).ends(70, 70)
+    assert "InPlace(part)" in crew.output() and not crew.events("loss")
+
+
+def test_a_job_refuses_a_replaced_tensor_without_any_fault(launch):
+    crew = launch(keeping(ReplacedForAll, steps=4), 2).ends(70, 70)
+    assert "though part is InPlace" in crew.output()
+    assert not any("saved" in record for record in crew.events("log"))
 
 
 def test_a_load_that_spoils_nothing_is_called_once():
@@ -265,7 +333,9 @@ def test_a_load_that_spoils_nothing_is_called_once():
             self.loads += 1
             super().load_state_dict(state)
 
-    copy(state_with(Counting()), state_with(ours := Counting()))
+    states = state_with(Counting()), state_with(ours := Counting())
+    ours.loads = 0  # Its load was tried at the start.
+    copy(*states)
     assert ours.loads == 1
 
 
@@ -298,7 +368,7 @@ def keeping(make, **attributes):
     return variant(Keeping, **attributes)
 
 
-@pytest.mark.parametrize("kind", [ReplacedForAll, FromAnArrayAndReplaced, Staged])
+@pytest.mark.parametrize("kind", [Window, StagedArrays, Staged])
 def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch, kind):
     unbroken = kind()
     for step in range(4):
@@ -306,20 +376,10 @@ def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch
         assert launch(keeping(kind, steps=step + 1), 2).ends().result() == unbroken.shown()
 
 
-@is_open("a-load-cut-off-a-view")
-def test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders():
-    ahead, late = ReplacedForAll(), ReplacedForAll()
-    theirs, ours = state_with(ahead), state_with(late)
-    for each in ahead, ahead, late:
-        each.step(1)
-    copy(theirs, ours)
-    assert late.shown() == ahead.shown()
-
-
 def test_an_object_whose_state_has_the_models_parameters_keeps_the_very_same():
     def state(model, part):
         part.one, part.other = model.parameters()
-        return State({"model": model, "part": part})
+        return State({"model": model, "part": InPlace(part)})
 
     copy(state(nn.Linear(2, 2), Shared()), state(model := nn.Linear(2, 2), part := Shared()))
     assert part.one is model.weight and part.other is model.bias
@@ -345,9 +405,3 @@ def test_workers_agree_if_only_one_began_with_a_constant_that_is_assigned_again(
     crew = launch(keeping(begin, steps=2), 2).ends()
     assert crew.result("w0") == crew.result("w1") == Staged().shown()
     assert not any("differs" in record for record in crew.events("log"))
-
-
-def test_an_earlier_save_does_not_make_a_replaced_tensor_pass_for_a_constant(launch):
-    for steps in 2, 3:
-        crew = launch(keeping(ReplacedForAll, steps=steps, options={"save_every": 1}), 2).ends()
-    assert crew.result() == [[2, 2], [0, 0], [2, 2]]

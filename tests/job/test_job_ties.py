@@ -1,11 +1,13 @@
-"""What a script's state shares with its model or optimizer is still shared after a load."""
+"""State that comes to share memory with a model or an optimizer is refused, before any fault."""
 
 from copy import deepcopy
 
 import pytest
 import torch
-from open_bugs import is_open
+from crews import launch  # noqa: F401
+from job_scripts import Script
 from ringsum.job.state import State
+from ringsum.torch import InPlace, JobError
 from test_job_objects import copy
 from torch.utils._pytree import tree_map_only
 
@@ -49,11 +51,10 @@ class Worker:
 
 
 @pytest.mark.parametrize("is_object", [False, True])
-@pytest.mark.parametrize(("keep", "take"), [(deepcopy, dict), (dict, dict), (deepcopy, deepcopy)])
-def test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do(keep, take, is_object):
+def test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do(is_object):
     for step in range(9):
         for own_steps in range(step + 1):
-            unbroken, late = (Worker(keep, take, is_object) for _ in range(2))
+            unbroken, late = (Worker(deepcopy, deepcopy, is_object) for _ in range(2))
             unbroken.train(range(step))
             late.train(range(own_steps))
             copy(unbroken.state, late.state)
@@ -63,86 +64,77 @@ def test_a_worker_that_took_a_copy_goes_back_to_its_best_as_the_others_do(keep, 
                 assert late.saved() == unbroken.saved(), (own_steps, step, later)
 
 
-def views_of(holder):
-    return tree_map_only(torch.Tensor, torch.detach, holder.best)
+@pytest.mark.parametrize("is_object", [False, True])
+@pytest.mark.parametrize(("keep", "step"), [(dict, 1), (deepcopy, 3)], ids=["kept", "loaded"])
+def test_a_best_state_that_is_not_copied_is_refused_in_that_step(keep, step, is_object):
+    (worker := Worker(keep, dict, is_object)).train(range(step))
+    worker.saved()
+    worker.train([step])
+    with pytest.raises(JobError, match=r"best/.* now shares memory with .*deepcopy"):
+        worker.saved()
 
 
-@pytest.mark.parametrize(
-    "method",
-    [
-        ("load_state_dict", lambda self, state: self.best.update(deepcopy(state))),
-        pytest.param(
-            ("state_dict", views_of),
-            marks=is_open("a-load-unties-the-best-state-from-its-optimizer"),
-        ),
-    ],
-    ids=["copies", "views"],
-)
-def test_an_object_that_makes_new_tensors_is_still_tied(monkeypatch, method):
-    monkeypatch.setattr(Holder, *method)
-    unbroken, late = (Worker(deepcopy, dict, is_object=True) for _ in range(2))
+def test_an_object_that_gives_new_views_of_its_optimizers_tensors_is_refused(monkeypatch):
+    views = lambda holder: tree_map_only(torch.Tensor, torch.detach, holder.best)  # noqa: E731
+    monkeypatch.setattr(Holder, "state_dict", views)
+    (worker := Worker(deepcopy, dict, is_object=True)).train(range(4))
+    with pytest.raises(JobError, match="shares memory with optimizer"):
+        worker.saved()
+
+
+@pytest.mark.parametrize("swapper", [0, 1], ids=["the donor", "the taker"])
+def test_an_average_that_is_left_swapped_in_is_refused(swapper):
+    objects = [{"model": torch.nn.Linear(2, 2), "average": [torch.ones(2)]} for _ in range(2)]
+    states = [*map(State, objects)]
+    objects[swapper]["model"].bias.data = objects[swapper]["average"][0]
+    with pytest.raises(JobError, match="average/0 now shares memory with model"):
+        copy(*states)
+
+
+@pytest.mark.parametrize("part", [lambda model: model.weight, torch.nn.Module.state_dict])
+def test_a_list_that_gains_the_models_own_tensors_is_refused(part):
+    state = State(objects := {"model": torch.nn.Linear(2, 2), "kept": []})
+    objects["kept"].append(part(objects["model"]))
+    with pytest.raises(JobError, match="kept/0.* now shares memory with model"):
+        state.tensors()
+
+
+def test_what_the_script_shares_from_its_start_is_loaded_and_must_stay_shared():
+    def objects():
+        model = torch.nn.Sequential(torch.nn.Linear(2, 2))
+        return {"model": model, "layer": model[0], "named": [model[0].bias]}
+
+    theirs, ours = objects(), objects()
+    copy(State(theirs), state := State(ours))
+    assert ours["named"][0] is ours["layer"].bias and ours["named"][0].equal(theirs["named"][0])
+    ours["named"][0] = torch.zeros(2)
+    with pytest.raises(JobError, match="named/0 no longer shares"):
+        state.tensors()
+
+
+def test_an_object_that_passes_on_its_optimizers_state_loads_in_place():
+    class Around(Worker):
+        def __init__(self):
+            super().__init__(deepcopy, deepcopy, is_object=False)
+            self.state_dict = self.optimizer.state_dict
+            self.load_state_dict = self.optimizer.load_state_dict
+            self.state = State(self.trained | {"best": self.best, "around": InPlace(self)})
+
+    unbroken, late = Around(), Around()
     unbroken.train(range(4))
     copy(unbroken.state, late.state)
-    for each in unbroken, late:
-        each.train(range(4, 8))
-    assert late.model.weight.equal(unbroken.model.weight)
-
-
-def test_a_declared_average_is_still_the_scripts_after_a_load_while_it_was_swapped_in():
-    models, averages = [torch.nn.Linear(2, 2) for _ in range(2)], [torch.ones(2), torch.zeros(2)]
-    held = [[each] for each in averages]
-    states = [State({"model": models[at], "average": held[at]}) for at in range(2)]
-    models[0].bias.data = averages[0]
-    copy(*states)
-    averages[1].add_(1)
-    assert held[1][0].tolist() == models[1].bias.tolist() == [2, 2]
-
-
-def test_a_tied_object_is_not_handed_its_own_set_to_load():
-    class Seen(Holder):
-        def load_state_dict(self, state):
-            self.best.get("steps", set()).clear()
-            super().load_state_dict(state)
-
-    theirs, ours = ({"model": torch.nn.Linear(2, 2), "seen": Seen()} for _ in range(2))
-    states = State(theirs), State(ours)
-    theirs["seen"].best.update(steps={3}, model=theirs["model"].state_dict())
-    copy(*states)
-    assert ours["seen"].best["steps"] == {3}
-
-
-def test_two_uncopied_states_with_buffers_are_described_alike_after_a_copy():
-    objects = [{"model": torch.nn.BatchNorm1d(2), "kept": []} for _ in range(2)]
-    theirs, ours = map(State, objects)
-    objects[0]["kept"] += [objects[0]["model"].state_dict() for _ in range(2)]
-    copy(theirs, ours)
-    assert ours.tensors()[0] == theirs.tensors()[0]
-
-
-def test_a_second_uncopied_state_of_an_optimizer_is_described_alike_after_a_copy():
-    unbroken, late = (Worker(dict, dict, is_object=False) for _ in range(2))
-    unbroken.train(range(2))
-    copy(unbroken.state, late.state)
-    for each in unbroken, late:
-        each.best["last"] = each.optimizer.state_dict()
+    unbroken.train(range(4, 9)), late.train(range(4, 9))
     assert late.saved() == unbroken.saved()
 
 
-@is_open("a-copy-into-a-swapped-in-average")
-def test_a_copy_parts_an_average_that_is_no_longer_swapped_in():
-    theirs, ours = ({"model": torch.nn.Linear(2, 2), "average": [torch.ones(2)]} for _ in range(2))
-    states = State(theirs), State(ours)
-    ours["model"].bias.data = ours["average"][0]
-    copy(*states)
-    assert ours["model"].bias.equal(theirs["model"].bias)
+def test_a_job_refuses_the_sharing_after_the_task_that_made_it(launch):
+    class Keeping(Script):
+        def make_state(self):
+            return super().make_state() | {"best": {}}
 
+        def add_tasks(self):
+            self.job.every(lambda: self.state["best"].update(self.model.state_dict()), steps=3)
 
-@is_open("a-kept-parameter-comes-back-as-a-tensor")
-def test_a_parameter_that_a_list_has_gained_is_described_alike_after_a_copy():
-    objects = [{"model": torch.nn.Linear(2, 2), "kept": []} for _ in range(2)]
-    theirs, ours = map(State, objects)
-    objects[0]["kept"].append(objects[0]["model"].weight)
-    copy(theirs, ours)
-    for each in objects:
-        each["kept"].append(each["model"].weight)
-    assert ours.tensors()[0] == theirs.tensors()[0]
+    crew = launch(Keeping, 2).ends(70, 70)
+    assert "now shares memory with model" in crew.output()
+    assert {event["step"] for event in crew.events("update")} == {0, 1, 2}

@@ -9,6 +9,9 @@ import torch
 from launching import assert_identical
 from ringsum.job import start_from
 from ringsum.job.state import State
+from ringsum.torch import ByValue, InPlace, JobError, Unsupported
+from ringsum.torch.replica import Replica
+from ringsum.torch.states import bare, state_of
 from torch import nn
 
 
@@ -58,15 +61,16 @@ def load(request, job, wrap):
         elif request.param == "wrapper":
             job.each(job.each(range(2), start), lambda model: model.close())
         else:
-            saved = {name: each.state_dict() for name, each in theirs.items()} | {"step": 1}
-            start_from.load(SimpleNamespace(start_from=lambda: saved, objects=ours, optimizers=[]))
+            saved = {name: state_of(each) for name, each in theirs.items()} | {"step": 1}
+            names = {"objects": ours, "declared": ours, "optimizers": []}
+            start_from.load(SimpleNamespace(start_from=lambda: saved, **names))
 
     return load
 
 
 def test_an_object_gets_its_state_in_the_order_that_was_saved(load):
     theirs, ours = (Holder({key: torch.randn(2) for key in keys}) for keys in ("qkvo", "vk"))
-    load(objects(average=theirs), objects(average=ours))
+    load(objects(average=ByValue(theirs)), objects(average=ByValue(ours)))
     assert [*ours.held] == [*"qkvo"]
     assert_identical([theirs.held, ours.held])
 
@@ -74,22 +78,27 @@ def test_an_object_gets_its_state_in_the_order_that_was_saved(load):
 def test_a_constant_that_an_objects_state_names_is_not_overwritten(load):
     first, their_first = torch.zeros(2), torch.zeros(2)
     theirs = Holder({"weights": their_first})
-    ours = objects(stage=Holder({"weights": first}))
-    load(objects(stage=theirs), ours, lambda: theirs.held.update(weights=torch.ones(2)))
-    assert ours["stage"].held["weights"].tolist() == [1, 1] and first.tolist() == [0, 0]
+    ours = objects(stage=ByValue(Holder({"weights": first})))
+    load(objects(stage=ByValue(theirs)), ours, lambda: theirs.held.update(weights=torch.ones(2)))
+    assert bare(ours["stage"]).held["weights"].tolist() == [1, 1] and first.tolist() == [0, 0]
 
 
-@pytest.mark.parametrize("load", ["job", "wrapper"], indirect=True)
-def test_a_tensor_that_an_object_shares_stays_shared(load, request):
-    theirs, ours = (Holder({"weights": torch.ones(2)}) for _ in range(2))
-    shared, growth = ours.held["weights"], request.node.callspec.params["load"] == "job"
-    load(objects(part=theirs), objects(part=ours), lambda: theirs.held["weights"].add_(growth))
+def test_a_tensor_that_an_object_shares_stays_shared(load):
+    theirs, ours = (Holder({"weights": torch.randn(2)}) for _ in range(2))
+    shared = ours.held["weights"]
+    load(objects(part=InPlace(theirs)), objects(part=InPlace(ours)))
     assert ours.held["weights"] is shared and shared.equal(theirs.held["weights"])
+
+
+def test_a_constant_in_a_dict_that_is_by_value_is_not_overwritten(load):
+    theirs, ours = {"weights": torch.ones(2)}, {"weights": (constant := torch.zeros(2))}
+    load(objects(stage=ByValue(theirs)), objects(stage=ByValue(ours)))
+    assert ours["weights"].tolist() == [1, 1] and constant.tolist() == [0, 0]
 
 
 def test_workers_save_the_same_header_though_an_object_swaps_its_tensors():
     holders = [Holder([torch.zeros(2), torch.ones(2)]) for _ in range(2)]
-    theirs, ours = (State(objects(part=each)) for each in holders)
+    theirs, ours = (State(objects(part=ByValue(each))) for each in holders)
     holders[0].held.reverse()
     copy_state(theirs, ours)
     for each in holders:
@@ -103,7 +112,8 @@ def test_a_constant_in_a_layers_extra_state_is_not_overwritten(load):
 
     theirs, ours, their_constant, constant = Staged(), Staged(), torch.zeros(2), torch.zeros(2)
     theirs.held, ours.held = their_constant, constant
-    load(objects(stage=theirs), objects(stage=ours), lambda: setattr(theirs, "held", torch.ones(2)))
+    both = objects(stage=ByValue(theirs)), objects(stage=ByValue(ours))
+    load(*both, lambda: setattr(theirs, "held", torch.ones(2)))
     assert ours.held.tolist() == [1, 1] and constant.tolist() == [0, 0]
 
 
@@ -154,16 +164,27 @@ def test_a_worker_whose_object_keeps_its_own_order_saves_the_same_bytes():
     assert ours.tensors()[0] == theirs.tensors()[0]
 
 
-def test_a_state_that_was_saved_sorted_comes_back_in_the_objects_order():
-    def as_released(header):
-        codes = json.loads(header)
-        codes.pop("(is ordered)", None)
-        return json.dumps(codes).encode()
+def as_released(header):
+    codes = json.loads(header)
+    codes.pop("(is ordered)", None)
+    return json.dumps(codes).encode()
 
+
+def test_a_state_that_was_saved_sorted_comes_back_in_the_objects_order():
     theirs, ours = (Holder({key: torch.randn(2) for key in keys}) for keys in ("koqv", "qkvo"))
-    copy_state(State(objects(average=theirs)), State(objects(average=ours)), as_released)
+    copy_state(*(State(objects(average=InPlace(each))) for each in (theirs, ours)), as_released)
     assert [*ours.held] == [*"qkvo"]
     assert_identical([theirs.held, ours.held])
+
+
+def test_a_sorted_state_whose_order_is_lost_is_refused_until_that_is_accepted():
+    theirs = State(objects(average=Holder({"k": 1, "q": 2})))
+    ours = State(objects(average=(empty := Holder({}))))
+    with pytest.raises(JobError, match="RINGSUM_ACCEPT=sorted-keys"):
+        copy_state(theirs, ours, as_released)
+    ours.accepts_sorted_keys = True
+    copy_state(theirs, ours, as_released)
+    assert empty.held == {"k": 1, "q": 2}
 
 
 def test_the_first_copy_keeps_the_types_of_tracked_containers(job, wrap):
@@ -192,10 +213,16 @@ def test_buffers_start_as_rank_0s_only_if_they_are_broadcast(job, wrap, is_share
     assert job.each(range(2), start) == [1, 1 if is_shared else 2]
 
 
-@pytest.mark.xfail(strict=True, reason="the wrapper cannot tell it from a constant")
-@pytest.mark.parametrize("load", ["wrapper"], indirect=True)
-def test_the_first_copy_fills_a_shared_tensor_that_differs(load):
-    theirs, ours = (Holder({"weights": torch.randn(2)}) for _ in range(2))
-    shared = ours.held["weights"]
-    load(objects(part=theirs), objects(part=ours))
-    assert shared.equal(theirs.held["weights"])
+def test_the_first_copy_asks_what_an_object_means_only_if_its_tensor_differs():
+    def first_copy(theirs, ours):
+        replicas = [Replica(nn.Linear(1, 1), [], [], True, True) for _ in range(2)]
+        for replica, each in zip(replicas, (theirs, ours), strict=True):
+            replica.track(Holder({"weights": each}))
+        header, buffers = replicas[0].describe()
+        for room, buffer in zip(replicas[1].prepare(header), buffers, strict=True):
+            room[:] = buffer
+        replicas[1].loaded()
+
+    first_copy(torch.ones(2), torch.ones(2))
+    with pytest.raises(Unsupported, match=r"Holder/weights.*InPlace\(Holder\)"):
+        first_copy(torch.ones(2), torch.zeros(2))

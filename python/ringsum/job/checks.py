@@ -101,9 +101,6 @@ class Checks:
                 return name
         return None
 
-    def let_go(self) -> None:
-        self._before = {}
-
     def dissenters(self, notes: Notes, crew: int, step: int) -> dict[str, str] | None:
         """The workers whose state is wrong, and why. None if it will take more votes to tell."""
         wrong = {

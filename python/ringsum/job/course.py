@@ -43,11 +43,10 @@ class Course:
     """The worker that writes the log."""
     awaits_log: bool = False
     """The scribe is far behind, so the next round does no work."""
-    teller: str | None = None
-    """A save is due, and in a round with no work this worker first tells where its tensors are."""
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self)
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update(state)
+        """An earlier release may have saved more."""
+        vars(self).update({key: value for key, value in state.items() if key in vars(self)})

@@ -1,46 +1,57 @@
 """The settings with which a script makes its optimizers and schedulers.
 
 A checkpoint holds those too, and so would silently undo a change to the script. The folder
-therefore refuses such a change, and once it has been accepted, this puts the new values in.
+therefore refuses such a change. Once it is accepted, an optimizer gets its new settings. A
+scheduler cannot, since most compute each rate from the last one, so a changed one is refused.
 """
 
 import json
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
+from copy import deepcopy
 from typing import Any
 
-from torch import nn
-from torch.optim import Optimizer
+import numpy as np
+from torch import Tensor
+from torch.optim import Optimizer, lr_scheduler
 from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum.checkpoints.layout import digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.modes import Modes
-from ringsum.job.schedules import Schedule, base_rate, chosen_of, merged, refusal, settings_of
-from ringsum.torch.optimizers import parameters_of
-from ringsum.torch.states import state_of
+from ringsum.torch.optimizers import parameters_of, with_inner
 
 _LONGEST_SETTING = 1024
 """A longer list or dict is data."""
+_DERIVED = {"params", "param_names", "initial_lr", "base_lrs", "_last_lr"}
+_PROPORTIONAL = {
+    getattr(lr_scheduler, name)
+    for name in (
+        *("ChainedScheduler", "ConstantLR", "CosineAnnealingLR", "CosineAnnealingWarmRestarts"),
+        *("ExponentialLR", "LambdaLR", "LinearLR", "MultiStepLR", "MultiplicativeLR"),
+        *("PolynomialLR", "ReduceLROnPlateau", "SequentialLR", "StepLR"),
+    )
+}
+"""Unless they have a floor, all their rates are in proportion to the optimizer's first."""
 
 
 class Hyperparameters:
     def __init__(self, objects: Mapping[str, Any], modes: Modes) -> None:
-        kinds = Optimizer, LRScheduler
-        self._objects = {name: each for name, each in objects.items() if isinstance(each, kinds)}
-        self._others = {k: v for k, v in objects.items() if not isinstance(v, (*kinds, nn.Module))}
-        self._numbers = {k: dict(_numbers(state_of(v), k)) for k, v in self._others.items()}
+        self._optimizers = {k: v for k, v in objects.items() if isinstance(v, Optimizer)}
+        self._schedulers = {k: v for k, v in objects.items() if isinstance(v, LRScheduler)}
+        known = self._optimizers | self._schedulers
+        self._own = {k: v for k, v in objects.items() if k not in known and with_inner(v)}
+        """The script's own schedulers: the other objects that hold an optimizer."""
         self._modes = modes
         self._ours: dict[str, Any] = {
-            "first": {name: settings_of(each) for name, each in self._objects.items()},
-            "own": {k: v for k, v in self._numbers.items() if _is_scheduler(self._others[k])},
+            "first": {name: _settings_of(each) for name, each in known.items()},
+            "own": {name: _numbers_of(each, name) for name, each in self._own.items()},
             "modes": modes.state_dict(),
             "names": modes.names,
         }
         self._saved = self._launch = self._ours
         """Those of the launch that wrote the state, and those of this launch's first worker."""
         names = {each: name for name, each in objects["model"].named_parameters()}
-        optimizers = (each for each in objects.values() if isinstance(each, Optimizer))
-        self._order = _digest([names.get(each) for each in parameters_of(*optimizers)])
+        self._order = _digest([names.get(p) for p in parameters_of(*self._optimizers.values())])
 
     def state_dict(self) -> dict[str, Any]:
         return self._saved | {"order": self._order}
@@ -56,77 +67,74 @@ class Hyperparameters:
     def identity(self) -> dict[str, Any]:
         modes = self._ours["modes"]
         flags = {key: _digest(modes[f"model.{key}"].hex()) for key in ("requires_grad", "training")}
-        return {**chosen_of(self._ours["first"]), "model": flags}
+        return {**_chosen(self._ours["first"]), "model": flags}
+
+    @property
+    def names_of_schedulers(self) -> list[str]:
+        """In the job's identity. `put_in_changes` refuses a change there, accepted or not."""
+        return [f"hyperparameters.{name}" for name in self._schedulers]
 
     def note_loaded_rates(self) -> None:
         """After `start_from`, whose file has its own."""
-        optimizers = {k: v for k, v in self._objects.items() if isinstance(v, Optimizer)}
-        self._note_rates({name: settings_of(each).values() for name, each in optimizers.items()})
+        now = {name: _settings_of(each).values() for name, each in self._optimizers.items()}
+        self._saved = self._saved | {"bases": {k: [*map(_base, v)] for k, v in now.items()}}
 
-    def recall_loaded_rates(self, read: Callable[[], Mapping[str, Any]]) -> None:
-        """0.2.0 did not save them, so `start_from` is read again if a new rate needs them."""
-        old, new = self._saved["first"], self._ours["first"]
-        names = [k for k, v in self._objects.items() if isinstance(v, Optimizer) and k in old]
-        is_needed = any(
-            "initial_lr" not in first
-            and base_rate(first) not in (base_rate(new[k][at]), group.get("lr"))
-            for k in names
-            for (at, first), group in zip(
-                old[k].items(), settings_of(self._objects[k]).values(), strict=True
-            )
-        )
-        if is_needed and not self._saved.get("bases"):
-            try:
-                saved = read()
-            except JobError as error:
-                why = "only start_from tells the rate that it began with, and cannot be read"
-                raise refusal(names[0], why) from error
-            self._note_rates({name: saved[name]["param_groups"] for name in names if name in saved})
-
-    def _note_rates(self, loaded: Mapping[str, Iterable[Mapping[str, Any]]]) -> None:
-        def base(first: Mapping[str, Any], now: Mapping[str, Any]) -> float | None:
-            rate = base_rate(now) if "initial_lr" in first else now.get("lr")
-            return None if rate is None else float(rate)
-
-        first = self._saved["first"]
-        bases = {name: [*map(base, first[name].values(), now)] for name, now in loaded.items()}
-        self._saved = self._saved | {"bases": bases}
-
-    def put_in_changes(self, *, is_accepted: bool) -> None:
+    def put_in_changes(self, *, is_accepted: bool, has_start_from: bool) -> None:
         """After a resume. `is_accepted` says that something in the job's identity has changed."""
-        old, new = self._saved["first"], self._ours["first"]
-        rest, bases = old.keys() & new.keys(), self._saved.get("bases", {})
-        for name, each in self._objects.items():
-            if isinstance(each, Optimizer) and name in old:
-                schedule = Schedule(name, self._objects, old, new, bases.get(name))
-                if is_accepted:
-                    self._check_own_schedulers(name)
-                    schedule.follow_function()
-                schedule.put_in_changes()
-                rest -= schedule.names
-        for name in rest:
-            if old[name] != new[name]:
-                scheduler = self._objects[name]
-                scheduler.load_state_dict(merged(old[name], new[name], scheduler.state_dict()))
+        old, new, bases = self._saved["first"], self._ours["first"], self._saved.get("bases", {})
+        for name in self._schedulers:
+            if name not in old or _differ(_chosen(old[name]), _chosen(new[name])):
+                raise _refusal(f"{name} is new, or has other settings than the checkpoint's")
+        for name, each in self._own.items() if is_accepted else ():
+            first, now = self._saved.get("own", {}).get(name, {}), _numbers_of(each, name)
+            for path, value in self._ours["own"][name].items():
+                if value not in (first.get(path, value), now.get(path, value)):
+                    raise _refusal(f"the checkpoint sets {path} back to {now[path]}")
+        for name in sorted(self._optimizers.keys() & old.keys()):
+            if not has_start_from or name in bases:
+                self._put_in(name, bases.setdefault(name, [*map(_base, old[name].values())]))
+            else:  # 0.2.0 did not save the rates that `start_from` had loaded.
+                self._put_in(name, None)
         self._modes.put_in_changes(
             self._saved["modes"], self._ours["modes"], self._saved.get("names")
         )
         self._saved = self._ours | {"own": self._launch.get("own", {}), "bases": bases}
 
-    def _check_own_schedulers(self, optimizer: str) -> None:
-        """The load has given them their old settings back, and we cannot step them again."""
-        old, new = (each["first"][optimizer].values() for each in (self._saved, self._ours))
-        rates = {b for a, b in zip(map(base_rate, old), map(base_rate, new), strict=True) if a != b}
-        for name, each in self._others.items():
-            is_its = self._objects[optimizer] in optimizers_in(each)
-            if rates and is_its:
-                raise refusal(optimizer, f"{name} holds it, and is no LRScheduler of PyTorch's")
-            now, first = dict(_numbers(state_of(each), name)), self._saved.get("own", {}).get(name)
-            for path, value in self._numbers[name].items():
-                is_new = isinstance(value, float) and value in rates
-                is_new |= is_its and (first or {}).get(path, value) != value
-                if is_new and now.get(path, value) != value:
-                    raise refusal(optimizer, f"the checkpoint sets {path} back to {now[path]}")
+    def _put_in(self, name: str, bases: list[Any] | None) -> None:
+        """`bases` are the rates with which the job really began. They are kept up to date."""
+        old, new, optimizer = self._saved["first"], self._ours["first"], self._optimizers[name]
+        schedulers = [each for each in self._schedulers.values() if optimizer in with_inner(each)]
+        rates = [*map(_base, old[name].values())]
+        # An optimizer's settings begin with its group 0, and a scheduler's do not.
+        gone = [k for k in old if k not in new and 0 not in old[k]]
+        gone = [k for k in gone if old[k].get("base_lrs", rates) == rates]
+        if gone and schedulers:
+            raise _refusal(f"{gone[0]} has gone, and another scheduler of {name} has not")
+        for at, group in enumerate(optimizer.param_groups):
+            was, now = old[name][at], new[name][at]
+            if (_base(was) is None) != (_base(now) is None):
+                raise _refusal(f"{name} has lr=None in place of a number, or the reverse")
+            if _base(was) != _base(now) or gone:
+                began = group.get("initial_lr", bases and bases[at])
+                is_set = bool(gone) or not (schedulers or _base(was))
+                factor = 0.0 if is_set else self._factor(name, schedulers, began, _base(now))
+                _set_rate(group, _base(now) if is_set else float(group["lr"]) * factor)
+                group.update({"initial_lr": _base(now)} if "initial_lr" in group else {})
+                if bases:
+                    bases[at] = _base(now)
+            changed = (key for key in now if key not in was or was[key] != now[key])
+            group.update({key: deepcopy(now[key]) for key in changed if key != "lr"})
+        for each in schedulers if rates != [*map(_base, new[name].values())] else ():
+            each.load_state_dict(_with_rates(each.state_dict(), optimizer))
+
+    def _factor(self, name: str, schedulers: list[Any], began: Any, rate: float) -> float:
+        """A new first rate multiplies the present one, if that gives what a new run would have."""
+        own = [k for k, each in self._own.items() if self._optimizers[name] in with_inner(each)]
+        if own or not all(map(_is_proportional, schedulers)):
+            raise _refusal(f"the rates of {name} may not be in proportion to its first")
+        if not began:
+            raise _refusal(f"the checkpoint does not say from which rate {name} has come")
+        return rate / float(began)
 
 
 def optimizers_in(declared: Any) -> list[Optimizer]:
@@ -135,18 +143,81 @@ def optimizers_in(declared: Any) -> list[Optimizer]:
     return [each for each in held if isinstance(each, Optimizer)]
 
 
-def _is_scheduler(declared: Any) -> bool:
-    """Of the script's own class. Some have `step_batch` or the like in place of `step`."""
-    steps = (getattr(type(declared), key) for key in dir(type(declared)) if key.startswith("step"))
-    return bool(optimizers_in(declared)) and any(map(callable, steps))
+def _refusal(why: str) -> JobError:
+    return JobError(
+        f"the job cannot tell what rate the changed script would have by now, since {why}. Undo "
+        "the change. Or set the rate from job.step in update(), take the schedulers out of "
+        "state=, and launch with RINGSUM_ACCEPT=state,hyperparameters"
+    )
 
 
-def _numbers(value: Any, path: str) -> Iterator[tuple[str, float]]:
-    if isinstance(value, int | float) and abs(value) > 0:
-        yield path, value
-    elif isinstance(value, dict | list | tuple) and len(value) <= _LONGEST_SETTING:
-        for key, each in value.items() if isinstance(value, dict) else enumerate(value):
-            yield from _numbers(each, f"{path}.{key}")
+def _is_proportional(scheduler: Any) -> bool:
+    has_floor = getattr(scheduler, "eta_min", 0) or any(getattr(scheduler, "min_lrs", ()))
+    parts = getattr(scheduler, "_schedulers", ())
+    return type(scheduler) in _PROPORTIONAL and not has_floor and all(map(_is_proportional, parts))
+
+
+def _with_rates(state: dict[str, Any], optimizer: Optimizer) -> dict[str, Any]:
+    """A scheduler's state, with its copies of the optimizer's rates brought up to date."""
+    new = {
+        "base_lrs": [deepcopy(_base(group)) for group in optimizer.param_groups],
+        "_last_lr": [deepcopy(group["lr"]) for group in optimizer.param_groups],
+        "_schedulers": [_with_rates(each, optimizer) for each in state.get("_schedulers", ())],
+    }
+    return {key: new.get(key, value) for key, value in state.items()}
+
+
+def _set_rate(group: dict[str, Any], rate: Any) -> None:
+    if isinstance(group.get("lr"), Tensor):
+        group["lr"].fill_(rate)
+    else:
+        group["lr"] = rate
+
+
+def _base(group: Mapping[str, Any]) -> Any:
+    return group.get("initial_lr", group.get("lr"))
+
+
+def _differ(old: Any, new: Any) -> bool:
+    """A new PyTorch may add or drop a scheduler's private keys, or `verbose`."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        unpaired = (key for key in old.keys() ^ new.keys() if key[:1] != "_" and key != "verbose")
+        return any(unpaired) or any(_differ(old[k], new[k]) for k in old.keys() & new.keys())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(old) != len(new) or any(map(_differ, old, new))
+    return repr(old) != repr(new) and bool(old != new)
+
+
+def _settings_of(each: Any) -> Any:
+    def plain(value: Any) -> Any:
+        if isinstance(value, Tensor | np.ndarray):
+            return value.tolist()
+        if type(value) is dict:
+            return {key: plain(item) for key, item in value.items() if key != "params"}
+        return type(value)(map(plain, value)) if type(value) in (list, tuple) else deepcopy(value)
+
+    if isinstance(each, Optimizer):
+        return plain(dict(enumerate(each.param_groups)))
+    return plain(each.state_dict())
+
+
+def _chosen(value: Any) -> Any:
+    """Without what follows from the rest, so that one change has one name."""
+    if isinstance(value, dict):
+        kept = {str(key): _chosen(each) for key, each in value.items() if key not in _DERIVED}
+        return kept | ({"lr": value["initial_lr"]} if "initial_lr" in value else {})
+    return list(map(_chosen, value)) if isinstance(value, list | tuple) else value
+
+
+def _numbers_of(each: Any, name: str) -> dict[str, float]:
+    def walk(value: Any, path: str) -> Iterator[tuple[str, float]]:
+        if isinstance(value, int | float) and abs(value) > 0:
+            yield path, value
+        elif isinstance(value, dict | list | tuple) and len(value) <= _LONGEST_SETTING:
+            for key, part in value.items() if isinstance(value, dict) else enumerate(value):
+                yield from walk(part, f"{path}.{key}")
+
+    return dict(walk(each.state_dict(), name)) if hasattr(each, "state_dict") else {}
 
 
 def _digest(value: object) -> str:

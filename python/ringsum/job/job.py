@@ -32,6 +32,7 @@ from ringsum.torch import widths
 from ringsum.torch.optimizers import is_zero_redundancy, parameters_of
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.placing import placed
+from ringsum.torch.states import ByValue, InPlace, bare
 from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
@@ -52,6 +53,7 @@ class Job:
         checkpoints: A folder that all workers share, or an object store's URL.
         state: All else that lasts from step to step, by name: dicts, lists, tensors, and objects
             with `state_dict` and `load_state_dict`. What is not declared here is lost in a fault.
+            An object whose load replaces its tensors goes in `InPlace(...)` or `ByValue(...)`.
         config: The script's settings. A launch whose settings differ from its checkpoint's is
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
         save_every: Steps between checkpoints.
@@ -71,7 +73,7 @@ class Job:
     @exiting_if_broken()
     def __init__(
         self,
-        model: nn.Module,
+        model: nn.Module | InPlace | ByValue,
         optimizer: Optimizer | Sequence[Optimizer],
         *,
         checkpoints: str | os.PathLike[str],
@@ -91,6 +93,7 @@ class Job:
         replica: Any = None,
         **options: Any,
     ) -> None:
+        given, model = {"model": model}, bare(model)
         self._optimizers: list[Optimizer] = _listed(optimizer)
         are_optimizers = [isinstance(each, Optimizer) for each in self._optimizers]
         if not isinstance(model, nn.Module) or not are_optimizers or not all(are_optimizers):
@@ -110,6 +113,8 @@ class Job:
         own: dict[str, Any] = {"model": model}
         own |= {f"optimizer{at or ''}": each for at, each in enumerate(self._optimizers)}
         declared = {k: v for k, v in (state or {}).items() if v is not None and own.get(k) is not v}
+        self._meanings = {k: v for k, v in (given | declared).items() if v is not bare(v)}
+        declared = {name: bare(each) for name, each in declared.items()}
         if taken := own.keys() & declared.keys():
             raise JobError(f"the job itself uses the name {min(taken)!r}; rename that in state=")
         _check_stand_alone(model, self._optimizers)
@@ -230,6 +235,7 @@ class Job:
             raise JobError("an endless stream has no epochs; give steps= in place of epochs=")
         recipe = Recipe(
             self._objects,
+            self._objects | self._meanings,
             self._optimizers,
             self._parameters,
             self._turns(_listed(loss), update),
@@ -259,7 +265,7 @@ class Job:
                 self._location,
                 machine.state,
                 identity={"config": self._config, **machine.identity()},
-                accept=recipe.accept,
+                accept=[*recipe.accept, *machine.compared_by_the_job],
                 keep=self._keep,
                 summed=sum(each.numel() for each in self._parameters.values()),
                 replica=replica.processes if replica else None,
@@ -267,8 +273,6 @@ class Job:
             rounds = Rounds(machine, checkpoints, self._requests, replica)
             self._process, self._running = os.getpid(), (machine, checkpoints, rounds)
             rounds.run(self._quorum_timeout, options)
-        # Or a later job would take the tensors that this one holds for the script's constants.
-        machine.checks.let_go()
         if self._drill:
             raise SystemExit  # The rest of the script would take this model for a trained one.
 

@@ -2,8 +2,6 @@
 
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import nullcontext
-from functools import partial
 from itertools import compress
 from typing import Any, NamedTuple
 
@@ -15,7 +13,6 @@ from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
-from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
 from ringsum.job.hyperparameters import Hyperparameters
@@ -28,10 +25,9 @@ from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
 from ringsum.job.sample import Readable, Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
-from ringsum.job.state import State
+from ringsum.job.state import SORTED_KEYS, State
 from ringsum.job.tasks import Tasks
 from ringsum.job.training import Training
-from ringsum.job.undeclared import refusing_undeclared_schedulers
 from ringsum.torch.exchange import Exchange, Outcome
 
 logger = logging.getLogger("ringsum")
@@ -85,12 +81,13 @@ class Machine:
             "scored samples": self._scored_samples,
             "codec": self._codec,
         }
-        self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
+        self.state = parts.state(recipe.declared | {f"({k})": each for k, each in own.items()})
+        self.state.accepts_sorted_keys = SORTED_KEYS in recipe.accept
+        self.compared_by_the_job = self._hyperparameters.names_of_schedulers
+        """The names in `identity` that the folder is to let pass."""
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._changed_ahead: str | None = None
-        self._first_step: int | None = None
-        """Of a new job. A drill has none, since it goes on to show what a fault would lose."""
         self._has_stale_reads = False
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
@@ -240,9 +237,7 @@ class Machine:
             self.tasks.collect(notes, ledger)
         else:
             step, epoch = course.step, ledger.epoch
-            is_first = step == self._first_step
-            with refusing_undeclared_schedulers(self.recipe) if is_first else nullcontext():
-                self.training.apply(exchange, outcome, notes)
+            self.training.apply(exchange, outcome, notes)
             if reordered:
                 course.may_rewind = False
                 self._rewind_shards()
@@ -257,7 +252,10 @@ class Machine:
                 )
             if ledger.epoch > epoch:
                 self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
+        due = len(course.agenda)
         self._run_tasks()
+        if len(course.agenda) < due:
+            self.state.check_sharing()
         self._check_parameters()
         if self.is_done and not course.step:
             self._failures.check_end()
@@ -281,7 +279,6 @@ class Machine:
                 self._hyperparameters.note_loaded_rates()
                 self._go_to(place, ring)
             self.tasks.schedule_start()
-            self._first_step = None if Drill.ordered() else self.course.step
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]
@@ -293,11 +290,9 @@ class Machine:
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
                 "or widths, or of an earlier ringsum. All else resumes"
             )
-        if self.recipe.start_from:
-            self._hyperparameters.recall_loaded_rates(
-                partial(start_from.read, self.recipe.start_from)
-            )
-        self._hyperparameters.put_in_changes(is_accepted=bool(changed))
+        self._hyperparameters.put_in_changes(
+            is_accepted=bool(changed), has_start_from=bool(self.recipe.start_from)
+        )
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
         self._sample.resume(has_new_data=has_new_data)

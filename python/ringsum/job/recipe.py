@@ -40,6 +40,8 @@ class Task:
 class Recipe:
     objects: dict[str, Any]
     """The model, the optimizers and `state=`, by name."""
+    declared: dict[str, Any]
+    """The same, each in its `InPlace` or `ByValue` if it has one."""
     optimizers: list[Optimizer]
     parameters: dict[str, nn.Parameter]
     """Those whose gradients are summed."""

@@ -157,8 +157,7 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        awaits = self._course.awaits_log or self._course.teller is not None
-        return self._checkpoints.holds_training or self._machine.is_done or awaits
+        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
 
     @property
     def _purpose(self) -> Purpose:
@@ -182,8 +181,6 @@ class Rounds:
                 began = time.monotonic()
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
                 seconds = time.monotonic() - began
-            if self._course.teller == exchange.ring.name:
-                note.details["whereabouts"] = self._machine.state.whereabouts()
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
@@ -260,7 +257,6 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        course.teller = None
         if is_due(self._recipe.save_every, step, course.step) and course.pause_at is None:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
@@ -271,25 +267,20 @@ class Rounds:
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         if self._checkpoints.is_due and not self._ending:
-            self._begin_save(exchange, notes)
+            self._begin_save(exchange)
         if course.owes_flush:
             course.pause_at = course.round - 1 + _ROUNDS_TO_FLUSH
             if not self._is_held:
                 course.owes_flush = False
                 ring.request_flush(ring.next_step + 1)
 
-    def _begin_save(self, exchange: Exchange, notes: Notes) -> None:
+    def _begin_save(self, exchange: Exchange) -> None:
         machine, course = self._machine, self._course
-        told = next(iter(notes.details("whereabouts").values()), None)
-        if not told and machine.state.has_loose_tensors:
-            course.teller = min(notes.names, default="")
-            return
         # A score may swap an average in for the weights, and then back, on all workers alike.
         info, is_scoring = machine.before_save(exchange.ring), bool(course.agenda)
         self._save_began = time.monotonic()
         machine.log.note_save()
-        with machine.state.as_told(told):
-            self._checkpoints.begin(course.step, info, wait=is_scoring)
+        self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
@@ -328,12 +319,7 @@ class Rounds:
 
     def _try_to_leave(self, exchange: Exchange) -> None:
         """Its flush, in the round after next, has all residuals. Only an update can take them."""
-        ring, step = exchange.ring, self._course.step
-        is_training = self._purpose == "training"
-        saves_next = is_due(self._recipe.save_every, step, step + 1)
-        will_tell = saves_next and self._machine.state.has_loose_tensors
-        if ring.bits < 32 and is_training and will_tell and not self._checkpoints.is_due:
-            return  # The flush would fall in the teller's round.
+        ring, is_training = exchange.ring, self._purpose == "training"
         exchange.abandon()
         if is_training or ring.bits == 32:
             ring.leave(_SECONDS_TO_LEAVE)

@@ -10,7 +10,7 @@ from torch.nn.modules.utils import consume_prefix_in_state_dict_if_present
 
 from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.recipe import Recipe
-from ringsum.torch.states import former_types, load_into
+from ringsum.torch.states import former_types, load_into, state_of
 
 logger = logging.getLogger("ringsum")
 
@@ -44,12 +44,12 @@ def load(recipe: Recipe) -> Place:
             'ringsum_state as "ringsum"'
         )
     former: dict[torch.Tensor, torch.dtype] = {}
-    for name, each in recipe.objects.items():
+    for name, each in recipe.declared.items():
         if name not in saved:
             logger.warning("start_from has no %s, which starts as the script has made it", name)
             continue
         with blaming(f"loading start_from's {name}"):
-            if name == "model" and saved[name].keys() != each.state_dict().keys():
+            if name == "model" and saved[name].keys() != state_of(each).keys():
                 consume_prefix_in_state_dict_if_present(saved[name], "module.")
             former |= former_types([(each, saved[name])])
             load_into(each, saved[name], None, former)

@@ -2,28 +2,38 @@
 
 import json
 import os
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
+from ringsum.job.containers import Origins
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.origins import FirstTensors, Origins
-from ringsum.job.ties import tie_again, ties_among
+from ringsum.job.sharing import Sharing
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import former_types, in_order, load_into, rooms_of, state_of
+from ringsum.torch.states import (
+    ByValue,
+    bare,
+    former_types,
+    in_order,
+    is_container,
+    load_into,
+    rooms_of,
+    state_of,
+    try_load,
+)
 from ringsum.torch.tensor_bytes import buffer_of
-from ringsum.torch.trees import Keys, dense_parts
+from ringsum.torch.trees import Keys, path_of
 
+SORTED_KEYS = "sorted-keys"
+"""The name by which a launch accepts that 0.2.0 has lost the order of an object's keys."""
 _ORIGINS = "(origins)"
-_WHEREABOUTS = "(whereabouts)"
-"""A checkpoint of 0.2.0 lacks it, and fills all of an object's tensors."""
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
@@ -32,22 +42,19 @@ class State:
     packer = Packer
 
     def __init__(self, objects: Mapping[str, Any]) -> None:
+        """Each may be in its `InPlace` or `ByValue`. The job's own have names in brackets."""
         self._objects = objects
+        scripts = {name: each for name, each in objects.items() if name[0] != "("}
+        for name, each in scripts.items():
+            with blaming(f"loading a copy of the state of {name} into it"):
+                try_load(name, each)
+        self._sharing = Sharing(scripts)
         self._origins = {
-            name: Origins(each)
+            name: Origins({} if isinstance(each, ByValue) else bare(each))
             for name, each in objects.items()
-            if isinstance(each, dict | list) and not hasattr(each, "state_dict")
+            if is_container(each)
         }
-        owners = {
-            name: each
-            for name, each in objects.items()
-            if hasattr(each, "state_dict") and not (isinstance(each, Optimizer) or name[0] == "(")
-        }
-        self._firsts = FirstTensors(owners)
-        self._told: Any = None
-        self._tensor_homes: dict[Keys, Any] = {}
-        self._ties: dict[Keys, Keys] = {}
-        self._shared: dict[Keys, Keys] = {}
+        self.accepts_sorted_keys = False
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -56,33 +63,15 @@ class State:
         does that gives its attributes. All workers must save the same bytes."""
         self._incoming: Unpacking | None = None
 
-    @property
-    def has_loose_tensors(self) -> bool:
-        """Of objects that are neither modules nor optimizers. A save then needs `as_told`."""
-        return bool(self._firsts.present())
-
-    def whereabouts(self) -> Any:
-        """As JSON."""
-        return Packer().encode({**self._firsts.whereabouts(), "shared": ties_among(self._objects)})
-
-    @contextmanager
-    def as_told(self, whereabouts: Any) -> Iterator[None]:
-        """All workers must save the same bytes, so they take one's `whereabouts`."""
-        self._told = whereabouts
-        try:
-            yield
-        finally:
-            self._told = None
-
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
+        self.check_sharing()
         codes, listed = {}, []
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
-            is_moment = isinstance(each, Optimizer)
+            is_moment = isinstance(bare(each), Optimizer)
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
-        codes[_WHEREABOUTS] = self._told or self.whereabouts()
         return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
@@ -93,26 +82,34 @@ class State:
 
     def check(self) -> None:
         """After the first step, when the optimizers have made their tensors."""
+        self.tensors()
+
+    def check_sharing(self) -> None:
+        self._sharing.check()
 
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
-        codes = json.loads(header)
-        self._theirs = _decoded(codes[_ORIGINS])
+        self.check_sharing()
+        theirs = Unpacking(json.dumps(json.loads(header)[_ORIGINS]).encode()).state()
+        self._theirs = {
+            k: v for k, v in theirs.items() if not isinstance(self._objects.get(k), ByValue)
+        }
         self._homes = {k: each.homes(self._theirs.get(k, {})) for k, each in self._origins.items()}
-        seen = _decoded(codes.get(_WHEREABOUTS) or self.whereabouts())
-        self._tensor_homes, self._ties = self._firsts.homes(seen), seen["ties"]
-        self._shared = seen.get("shared", {})
-        homes = {(k, *at): home for k, each in self._homes.items() for at, home in each.items()}
         ours = {k: rooms_of(each) for k, each in self._objects.items() if k not in self._homes}
         return ours | {
-            "/".join(map(str, at)): home
-            for at, home in (homes | self._tensor_homes).items()
+            path_of((name, *at)): home
+            for name, homes in self._homes.items()
+            for at, home in homes.items()
             if isinstance(home, Tensor | np.ndarray)
         }
 
+    @property
+    def device(self) -> torch.device:
+        device: torch.device = next(bare(self._objects["model"]).parameters()).device
+        return device
+
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        device = next(self._objects["model"].parameters()).device
-        self._incoming = Unpacking(header, self.rooms(header), device)
+        self._incoming = Unpacking(header, self.rooms(header), self.device)
         return self._incoming.buffers
 
     def loaded(self) -> None:
@@ -121,21 +118,31 @@ class State:
         self.loads += 1
         loads = {k: (each, incoming[k]) for k, each in self._objects.items() if k in incoming}
         former = former_types(loads.values())
-        parts = dict(dense_parts(incoming)) | self._tensor_homes
-        tied = {at: parts[earlier] for at, earlier in self._ties.items()}
-        for at, home in (self._tensor_homes | tied).items():
-            self._homes.setdefault(at[0], {})[at[1:]] = home
         for name, (each, saved) in loads.items():
             with blaming(f"loading the job's {name} into this script's"):
-                value = saved if _IS_ORDERED in incoming else in_order(saved, _keys_of(each))
+                value = saved if _IS_ORDERED in incoming else self._unsorted(name, saved)
                 keys = [*value] if type(value) is dict else []
                 load_into(each, value, self._homes.get(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
-        tie_again(self._objects, self._shared)
         for name, each in self._origins.items():
             if name in self._theirs:
                 each.adopt(self._theirs[name])
-        self._homes, self._tensor_homes = {}, {}
+        self._homes = {}
+        self._sharing.note_load()
+
+    def _unsorted(self, name: str, saved: Any) -> Any:
+        """A state that 0.2.0 has sorted, in the order that the object itself gives its keys."""
+        each, keys = bare(self._objects[name]), _keys_of(self._objects[name])
+        is_known = isinstance(each, Optimizer | LRScheduler) or is_container(each) or name[0] == "("
+        is_lost = type(saved) is dict and len(saved) > 1 and bool(saved.keys() - {*keys})
+        if is_lost and not (is_known or self.accepts_sorted_keys):
+            raise JobError(
+                f"the checkpoint is of ringsum 0.2.0, which sorted the keys of {name}, and {name} "
+                "does not have them all before the load, so their order is lost. If it does not "
+                f"depend on their order, launch once with RINGSUM_ACCEPT={SORTED_KEYS}. If it "
+                "does, fill it before you make the Job"
+            )
+        return in_order(saved, keys)
 
 
 def load_checkpoint(
@@ -176,13 +183,9 @@ def check_declared(name: object, each: object) -> None:
     encoded(name, each)
 
 
-def _decoded(code: Any) -> Any:
-    return Unpacking(json.dumps(code).encode()).state()
-
-
 def _keys_of(each: Any) -> list[Any]:
     """Those of an object's own `state_dict`, if that is a plain dict."""
-    state = state_of(each) if hasattr(each, "state_dict") else None
+    state = state_of(each) if hasattr(bare(each), "state_dict") else None
     return [*state] if type(state) is dict else []
 
 
@@ -190,6 +193,7 @@ def encoded(
     name: str, each: Any, kind: type[Packer] = Packer, order: Sequence[Any] = ()
 ) -> tuple[Any, Packer]:
     """One object's state. Other kinds may untie tensors as they load, so their ties are ignored."""
-    packer = kind(is_strict=True, keeps_ties=isinstance(each, nn.Module | dict | list))
+    keeps_ties = isinstance(bare(each), nn.Module | dict | list) or isinstance(each, ByValue)
+    packer = kind(is_strict=True, keeps_ties=keeps_ties)
     with blaming(f"{name}.state_dict()"):
         return packer.encode(in_order(state_of(each), order), name), packer

@@ -15,6 +15,7 @@ from ringsum.torch.data.loader import Loader
 from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.hook import HookState, ddp_hook
 from ringsum.torch.parallel import DataParallel
+from ringsum.torch.states import ByValue, InPlace
 
 if TYPE_CHECKING:
     from ringsum.job import Batches, Job, JobError, Paused, Stream
@@ -29,10 +30,12 @@ else:
 
 __all__ = [
     "Batches",
+    "ByValue",
     "DataParallel",
     "Diverged",
     "EvalLoader",
     "HookState",
+    "InPlace",
     "Job",
     "JobError",
     "Loader",

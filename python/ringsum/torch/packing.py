@@ -33,10 +33,8 @@ class Packer:
 
     Args:
         is_strict: It refuses what would come back as another type, as a `defaultdict` would.
+            A module's `state_dict` then keeps its layers' versions, wherever it lies.
         keeps_ties: A tensor that is met again is not repeated.
-
-    With both, a module's state keeps its layers' versions. A copy within another state does not,
-    since a worker that has loaded it may lack them, and all must describe it alike.
     """
 
     def __init__(self, *, is_strict: bool = False, keeps_ties: bool = False) -> None:
@@ -57,8 +55,7 @@ class Packer:
             return ["bytes", value.hex()]
         if kind in _MAPPINGS.values():
             pairs = [[self.encode(k, path), self.encode(v, _in(path, k))] for k, v in value.items()]
-            keeps_versions = self._is_strict and self._keeps_ties and "/" not in path
-            versions = versions_of(value) if keeps_versions else {}
+            versions = versions_of(value) if self._is_strict else {}
             return [kind.__name__, pairs, versions] if versions else [kind.__name__, pairs]
         if kind in _SEQUENCES.values() or kind is deque:
             ordered = sorted(value, key=repr) if kind in (set, frozenset) else value

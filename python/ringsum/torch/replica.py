@@ -17,7 +17,18 @@ from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
-from ringsum.torch.states import form_of, former_types, load_into, rooms_of, state_of
+from ringsum.torch.states import (
+    ByValue,
+    InPlace,
+    bare,
+    form_of,
+    former_types,
+    load_strictly,
+    own_tensors,
+    rooms_of,
+    state_of,
+)
+from ringsum.torch.trees import Keys, dense_parts
 
 _PARTS = (
     "model.step",
@@ -39,7 +50,7 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> object: ...
 
 
-Tracked = Stateful | dict[str, Any]
+Tracked = Stateful | dict[str, Any] | InPlace | ByValue
 
 
 class Replica:
@@ -125,7 +136,9 @@ class Replica:
         loads = [*zip(objects, values, strict=True)]
         former = former_types(loads)
         for each, value in loads:
-            load_into(each, value, None, former)
+            is_tracked = any(each is part for part in self._tracked)
+            changing = _changing(each, value) if is_tracked else {}
+            load_strictly(type(bare(each)).__name__, each, value, changing, former)
         for name, ours in self._unsaved_buffers().items():
             if form_of(theirs := state["unsaved"].get(name)) == form_of(ours):
                 overwrite(ours, theirs)
@@ -171,7 +184,7 @@ class Replica:
         differing = sorted({at % fingerprint.PARTS for at in fingerprint.differing(sums, voters)})
         if differing in ([], [_EARLIER]):
             return not differing
-        kinds = [type(part).__name__ for part in self._tracked]
+        kinds = [type(bare(part)).__name__ for part in self._tracked]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
         what = names[0] if 0 in differing else "; ".join(names[at] for at in differing)
@@ -228,6 +241,13 @@ def _like(ours: Any, theirs: Any) -> Any:
     return theirs
 
 
+def _changing(each: Any, value: Any) -> dict[Keys, Any]:
+    """The object's own tensors that could take rank 0's values, and do not have them yet."""
+    sent = dict(dense_parts(value))
+    fit = {at: x for at, x in own_tensors(each).items() if form_of(x) == form_of(sent.get(at))}
+    return {at: x for at, x in fit.items() if _like(x, sent[at]) is not x}
+
+
 def _summary(part: Any) -> object:
     """A part whose `state_dict` is costly may have a `fingerprint` that stands for it."""
-    return part.fingerprint() if hasattr(part, "fingerprint") else state_of(part)
+    return bare(part).fingerprint() if hasattr(bare(part), "fingerprint") else state_of(part)

@@ -2,17 +2,17 @@
 
 A resume, a joiner's copy, `start_from` and the wrapper's first copy all load by these rules:
 
-- An object is given what was saved, in its order, as `torch.load` would give it.
-- The lists and dicts that a script can name stay the same objects, `param_groups` among them.
-- Only the tensors of a module or an optimizer, and those that were declared, are written in place.
-  A job also knows which tensors another object has had from the start, and fills those.
-- An object's own load may thus be handed its own tensors. If it changes one, it is loaded again.
+- A module, an optimizer or a bare tensor is filled in place. Its `param_groups` stay the same.
+- A dict or a list stays the same object, and the parts that the script declared in it are filled.
+- Any other object is handed new tensors, as from `torch.load`. If it then lets go of a tensor that
+  it had, it is refused until the script says which it means: `InPlace` or `ByValue`.
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from copy import copy
+from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from typing import Any
@@ -21,14 +21,47 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import parameters_of, with_inner
-from ringsum.torch.trees import Keys, are_equal, dense_parts, memory_of, with_parts
+from ringsum.torch.trees import Keys, dense_parts, memory_of, path_of, with_parts
+
+
+@dataclass(frozen=True, eq=False)
+class InPlace:
+    """Declares that a load fills this object's tensors, so that all who hold one see the values.
+
+    Its `load_state_dict` is then handed its own tensors. A `Job` refuses to go on if one that the
+    object had at the start is replaced.
+    """
+
+    part: Any
+
+
+@dataclass(frozen=True, eq=False)
+class ByValue:
+    """Declares that a load hands this object new tensors, as from `torch.load`.
+
+    The old ones keep their values, so they may be constants. Nothing else may follow them.
+    """
+
+    part: Any
+
+
+def bare(each: Any) -> Any:
+    """Without its declaration."""
+    return each.part if isinstance(each, InPlace | ByValue) else each
+
+
+def is_container(each: Any) -> bool:
+    return isinstance(bare(each), dict | list) and not hasattr(bare(each), "state_dict")
 
 
 def state_of(each: Any) -> Any:
     """Of a dict, a list, a tensor, an array, or anything with a `state_dict`."""
+    each = bare(each)
     if isinstance(each, nn.Module):
         return each.state_dict(keep_vars=True)
     if hasattr(each, "state_dict"):
@@ -39,12 +72,71 @@ def state_of(each: Any) -> Any:
 def rooms_of(each: Any) -> Any:
     """As much of its state as a load may write into, before `load_into` is called.
 
-    Any other tensor that a `state_dict` gives may be one of the script's constants.
+    A script's own loading code gets other tensors, since it may clear its own before it reads them.
     """
-    if isinstance(each, nn.Module):
-        return {k: v for k, v in state_of(each).items() if not k.endswith(private.EXTRA_STATE)}
-    is_opaque = hasattr(each, "state_dict") and not isinstance(each, Optimizer)
-    return None if is_opaque else state_of(each)
+    part, state = bare(each), state_of(each)
+    if isinstance(each, InPlace) or isinstance(part, Tensor | np.ndarray):
+        return state
+    if is_container(each):
+        return None if isinstance(each, ByValue) else state
+    if not (isinstance(part, nn.Module | Optimizer) and _is_pytorchs(part.load_state_dict)):
+        return None
+    if isinstance(part, Optimizer):
+        return state
+    own = tuple(
+        name for name, it in part.named_modules() if not _is_pytorchs(private.loader_of(it))
+    )
+    return {k: v for k, v in state.items() if not k.startswith(own) and not _is_extra(k)}
+
+
+def own_tensors(each: Any) -> dict[Keys, Any]:
+    """Those that an object or a layer's extra state gives without copying them."""
+    part = bare(each)
+    if isinstance(part, Optimizer | LRScheduler) or not hasattr(part, "state_dict"):
+        return {}
+    first = dict(dense_parts(state_of(part)))
+    if isinstance(part, nn.Module):
+        first = {at: tensor for at, tensor in first.items() if _is_extra(at[0])}
+    return _still_held(part, first)
+
+
+def try_load(name: str, each: Any) -> None:
+    """Loads a copy of an object's state into it, so as to refuse now what a restart would."""
+    if not isinstance(each, ByValue) and own_tensors(each):
+        state, rooms = state_of(each), dict(dense_parts(rooms_of(each)))
+        parts = (item for item in dense_parts(state) if item[0] not in rooms)
+        copies = {at: x.detach().clone() if isinstance(x, Tensor) else x.copy() for at, x in parts}
+        load_strictly(name, each, with_parts(state, copies), own_tensors(each))
+
+
+def load_strictly(
+    name: str,
+    each: Any,
+    value: Any,
+    kept: Mapping[Keys, Any],
+    former: Mapping[Tensor, torch.dtype] | None = None,
+) -> None:
+    """Raises if the load lets go of any of the `kept` tensors, unless that is declared."""
+    load_into(each, value, None, former)
+    held = _still_held(each, kept)
+    if not isinstance(each, ByValue) and (lost := [at for at in kept if at not in held]):
+        ways = f"ByValue({name}) if nothing else holds it, or it is a constant"
+        if not isinstance(each, InPlace):
+            ways += f", and InPlace({name}) if something must follow it"
+        raise Unsupported(
+            f"a load replaces the tensor {path_of((name, *lost[0]))}, so whatever else holds that "
+            f"one would keep its old values. Declare {ways}. Both are in ringsum.torch. An object "
+            "whose load uses copy_() needs neither"
+        )
+
+
+def _still_held(each: Any, tensors: Mapping[Keys, Any]) -> dict[Keys, Any]:
+    now = dict(dense_parts(state_of(each))) if tensors else {}
+    return {k: v for k, v in tensors.items() if k in now and memory_of(now[k]) == memory_of(v)}
+
+
+def _is_extra(key: object) -> bool:
+    return str(key).endswith(private.EXTRA_STATE)
 
 
 def in_order(state: Any, keys: Iterable[Any]) -> Any:
@@ -59,7 +151,7 @@ def former_types(loads: Iterable[tuple[Any, Any]]) -> dict[Tensor, torch.dtype]:
     return {
         ours: saved[key].dtype
         for each, saved in loads
-        if isinstance(each, nn.Module)
+        if isinstance(bare(each), nn.Module)
         for key, ours in state_of(each).items()
         if isinstance(ours, nn.Parameter)
         and isinstance(saved.get(key), Tensor)
@@ -78,22 +170,16 @@ def load_into(
 
     An optimizer needs the `former_types` of its parameters.
     """
-    if not hasattr(each, "load_state_dict"):
-        homes = _present_homes(each, value) if homes is None else homes
-        _fill(each, _with_parts_at_home(value, (), homes))
+    if not hasattr(part := bare(each), "load_state_dict"):
+        if homes is None:
+            homes = {} if isinstance(each, ByValue) else _present_homes(part, value)
+        _fill(part, _with_parts_at_home(value, (), homes))
         return
-    if homes:
-        fit = ((at, x) for at, x in dense_parts(value) if form_of(homes.get(at)) == form_of(x))
-        value = with_parts(value, {at: _at_home(homes[at], part) for at, part in fit})
-    _load_unspoilt(partial(_load, each, former or {}), value, _at_risk(each, value))
-
-
-def _at_home(home: Any, part: Any) -> Any:
-    """Contiguous memory has been written already, under the first of the keys that share it."""
-    is_contiguous = home.is_contiguous() if isinstance(home, Tensor) else home.flags.c_contiguous
-    if not is_contiguous and _is_writable(home):
-        _fill(home.data if isinstance(home, Tensor) else home, part)
-    return home if are_equal(home, part) else part
+    if isinstance(each, InPlace):
+        own = {at: home for at, home in own_tensors(each).items() if _is_writable(home)}
+        fit = ((at, x) for at, x in dense_parts(value) if form_of(own.get(at)) == form_of(x))
+        value = with_parts(value, {at: _fill(own[at], saved) for at, saved in fit})
+    _load(part, former or {}, value)
 
 
 def _load(each: Any, former: Mapping[Tensor, torch.dtype], value: Any) -> None:
@@ -108,44 +194,8 @@ def _load(each: Any, former: Mapping[Tensor, torch.dtype], value: Any) -> None:
         _undo_casts(each, value.get("state", {}), former)
 
 
-def _at_risk(each: Any, value: Any) -> dict[Keys, Any]:
-    """The saved tensors that lie in the object's own memory, and that a script's code will load."""
-    parts = dict(dense_parts(value))
-    if _is_pytorchs(each.load_state_dict):
-        layers = each.named_modules() if isinstance(each, nn.Module) else ()
-        own = tuple(name for name, it in layers if not _is_pytorchs(private.loader_of(it)))
-        paths = {at: str(at[0]) for at in parts if at}
-        parts = {
-            at: parts[at]
-            for at, path in paths.items()
-            if path.startswith(own) or path.endswith(private.EXTRA_STATE)
-        }
-    ours = {memory_of(part)[0] for _, part in dense_parts(state_of(each))} if parts else ()
-    return {at: part for at, part in parts.items() if memory_of(part)[0] in ours}
-
-
 def _is_pytorchs(method: Any) -> bool:
     return str(getattr(method, "__module__", "")).startswith("torch.")
-
-
-def _load_unspoilt(load: Callable[[Any], None], value: Any, at_risk: Mapping[Keys, Any]) -> None:
-    """A load may zero a tensor before it reads the saved one, or copy two into each other."""
-    spares = {at: _spare(part) for at, part in at_risk.items()}
-    apart: dict[Keys, Any] = {}
-    while True:
-        load(with_parts(value, apart) if at_risk else value)
-        if not (spoilt := [at for at in spares if not are_equal(at_risk[at], spares[at])]):
-            return
-        for at in spoilt:
-            spare = spares.pop(at)
-            apart[at] = spare.to(at_risk[at].device) if isinstance(spare, Tensor) else spare
-
-
-def _spare(part: Any) -> Any:
-    """On the host, since a device may have no room for it."""
-    if isinstance(part, np.ndarray):
-        return part.copy()
-    return part.to("cpu", copy=True) if private.local(part) is part else part.clone()
 
 
 def mutable_parts(value: Any, keys: Keys = ()) -> Iterator[tuple[Keys, Any]]:
@@ -202,6 +252,9 @@ def _fill(home: Any, value: Any) -> Any:
     else:
         home.clear()
         home.update(value) if isinstance(home, dict | set) else home.extend(value)
+        if isinstance(home, OrderedDict) and isinstance(value, OrderedDict):
+            vars(home).clear()
+            vars(home).update(vars(value))  # A `state_dict` has its layers' versions there.
     return home
 
 

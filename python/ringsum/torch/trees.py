@@ -6,11 +6,9 @@ from copy import copy
 from typing import Any
 
 import numpy as np
-import torch
 from torch import Tensor
 
 from ringsum.torch import private
-from ringsum.torch.tensor_bytes import bytes_of
 
 Keys = tuple[Any, ...]
 """The way to a part of a dict or a list."""
@@ -42,7 +40,11 @@ def with_parts(value: Any, parts: Mapping[Keys, Any], keys: Keys = ()) -> Any:
     if isinstance(value, tuple):
         items = [with_parts(part, parts, (*keys, at)) for at, part in enumerate(value)]
         return getattr(value, "_make", type(value))(items)
-    return value
+    return copy(value) if isinstance(value, set) else value
+
+
+def path_of(keys: Keys) -> str:
+    return "/".join(map(str, keys))
 
 
 def memory_of(part: Any) -> tuple[Any, ...]:
@@ -53,11 +55,3 @@ def memory_of(part: Any) -> tuple[Any, ...]:
     # A process's shard may be empty, and then has no address.
     address = own.data_ptr() or id(own.untyped_storage())
     return address, own.device, own.dtype, own.shape, own.stride(), own.is_conj()
-
-
-def are_equal(one: Any, other: Any) -> bool:
-    """Bit for bit, of two tensors or of two arrays."""
-    if isinstance(one, np.ndarray):
-        return bool(one.tobytes() == other.tobytes())
-    ours, theirs = (bytes_of(private.local(each)) for each in (one, other))
-    return torch.equal(ours, theirs.to(ours.device))

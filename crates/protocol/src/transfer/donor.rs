@@ -163,7 +163,7 @@ impl Donor {
             self.has_room()
                 && self.failure.is_none()
                 && !self.snapshots.iter().any(|snapshot| snapshot.suits(wish, now))
-                && (wish.is_alone() || self.due.iter().all(|due| due.round < wish.not_before))
+                && self.due.iter().all(|due| due.round < wish.not_before)
         })
     }
 
@@ -176,7 +176,7 @@ impl Donor {
         let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|due| due.round);
         let is_read = |id| self.joiners.iter().any(|joiner| joiner.snapshot == Some(id));
         let read_in_place = self.in_place.filter(|&(id, _)| is_read(id)).map(|(_, round)| round);
-        let wishes = self.unmet_wishes(now).filter(|wish| self.can_slice && !wish.is_alone());
+        let wishes = self.unmet_wishes(now).filter(|_| self.can_slice);
         let effort = wishes.map(|wish| wish.effort).max();
         Demand {
             read_in_place,
@@ -276,13 +276,8 @@ impl Donor {
             (None, None, Some(outline), Some(call))
                 if is_stuck && outline.is_in_place && self.is_in_time(&wish, call) =>
             {
-                if !wish.is_alone() {
-                    self.in_place = Some((outline.digest(), call.seen.round));
-                }
-                let holders = match wish.is_alone() {
-                    true => Holders::Sponsor,
-                    false => Holders::members_of(context.view),
-                };
+                self.in_place = Some((outline.digest(), call.seen.round));
+                let holders = Holders::members_of(context.view);
                 (Some(Manifest { id: outline.digest(), outline: outline.clone(), holders }), false)
             }
             _ => (None, false),
@@ -399,7 +394,7 @@ impl Donor {
         let is_due = self.due.first().is_some_and(|due| due.round == round)
             && (call.has_handed_in || context.position.round > round || call.is_stuck(context));
         let wishes = Vec::from_iter(self.unmet_wishes(now).filter(|w| self.is_in_time(w, call)));
-        let wants_whole = wishes.iter().any(|wish| wish.is_alone() || !self.can_slice);
+        let wants_whole = !wishes.is_empty() && !self.can_slice;
         let wants_in_place = self.failure.is_none()
             && call.is_stuck(context)
             && self.joiners.iter().filter_map(|j| j.wish).any(|wish| self.is_in_time(&wish, call))

@@ -167,11 +167,7 @@ impl Joiner {
         let is_again = std::mem::replace(&mut self.verdict, download.verdict) == self.verdict;
         match self.verdict {
             Some(Verdict::Tied) if is_again => outbox.push(Output::NoMajority),
-            Some(Verdict::HeadersDiffer) if is_again => {
-                self.wish.effort = Effort::Alone;
-                outbox.notify(Notice::StartingOver { members_differ: true });
-            }
-            Some(Verdict::Unproven | Verdict::Tied | Verdict::HeadersDiffer) => {
+            Some(Verdict::Unproven | Verdict::Tied) => {
                 self.wish.effort = self.wish.effort.max(Effort::Census);
             }
             Some(Verdict::Agreed(_)) | None => {
@@ -181,7 +177,7 @@ impl Joiner {
                     true => Effort::Whole,
                     false => self.wish.effort.min(Effort::Census),
                 };
-                outbox.notify(Notice::StartingOver { members_differ: false });
+                outbox.notify(Notice::StartingOver);
             }
         }
     }

@@ -139,7 +139,7 @@ pub enum Effort {
     Census,
     /// The sponsor also keeps all of its state.
     Whole,
-    /// Only the sponsor does anything, since the members' states cannot be compared.
+    /// Only the sponsor does anything, since its state cannot be cut into slices.
     Alone,
 }
 
@@ -150,12 +150,6 @@ pub struct Wish {
     pub effort: Effort,
     /// The id of a snapshot that has lost a chunk.
     pub avoid: Option<u64>,
-}
-
-impl Wish {
-    pub(super) fn is_alone(&self) -> bool {
-        self.effort == Effort::Alone
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -95,7 +95,7 @@ pub enum Output {
 pub enum Notice {
     Progress { progress: Progress },
     Corrupt { source: String },
-    StartingOver { members_differ: bool },
+    StartingOver,
     Outvoted { names: Vec<String> },
     AwaitingHolder { name: String },
 }

@@ -27,9 +27,7 @@ pub enum Verdict {
     Agreed(Vec<u64>),
     /// A census, or another sponsor, may settle it.
     Unproven,
-    /// All have spoken, and no header has a majority.
-    HeadersDiffer,
-    /// All have spoken, and some chunk has no majority.
+    /// All have spoken, and the header or some chunk has no majority.
     Tied,
 }
 
@@ -200,10 +198,7 @@ impl Witnesses {
         if (has_majority && is_settled) || is_alone {
             return Some(Verdict::Agreed(self.chunks.iter().map(|it| it.leader().0).collect()));
         }
-        if is_final && is_census && outline_lead == 0 {
-            return Some(Verdict::HeadersDiffer);
-        }
-        if is_final && is_census && outline == self.id {
+        if is_final && is_census && (outline_lead == 0 || outline == self.id) {
             return Some(Verdict::Tied);
         }
         let wait =

@@ -63,15 +63,9 @@ fn log(notice: Notice) -> Output {
                  from another; suspect that machine's memory, or this one's"
             ),
         ),
-        Notice::StartingOver { members_differ: false } => (
+        Notice::StartingOver => (
             Level::Warning,
             "a part of the model is no longer to be had, so a later copy is fetched".to_owned(),
-        ),
-        Notice::StartingOver { members_differ: true } => (
-            Level::Warning,
-            "the members' states have different headers, so one member must copy all of its \
-             own; keep what differs between workers out of the shared state"
-                .to_owned(),
         ),
         Notice::Outvoted { names } => (
             Level::Warning,

@@ -17,7 +17,7 @@ from ringsum.replicas import fsdp
 from ringsum.torch import private
 from ringsum.torch.optimizers import parameters_of
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import state_of
+from ringsum.torch.states import bare, state_of
 
 _Like = Callable[[str, Sequence[int]], Any]
 """From a tensor's path and whole shape, one that is sharded as it must be, or None."""
@@ -33,6 +33,7 @@ class ShardedState(State):
         super().__init__(objects)
         self.packer, self._rank, self._processes = _WholePacker, rank, processes
         self._likes: dict[str, Any] = {}
+        objects = {name: bare(each) for name, each in objects.items()}
         for name, each in objects.items():
             if type(each) is getattr(torch.optim, "Adafactor", None):
                 raise JobError(
@@ -70,15 +71,12 @@ class ShardedState(State):
         )
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        device = next(self._objects["model"].parameters()).device
-        self._incoming = incoming = _WholeUnpacking(header, self.rooms(header), device, self._like)
+        incoming = _WholeUnpacking(header, self.rooms(header), self.device, self._like)
+        self._incoming = incoming
         return [
             buffer if whole is None else self._shard(whole, buffer)
             for whole, buffer in zip(incoming.sharded.values(), incoming.buffers, strict=True)
         ]
-
-    def check(self) -> None:
-        self.tensors()
 
     def _like(self, path: str, shape: Sequence[int]) -> Any:
         if path.startswith(self._optimizers):

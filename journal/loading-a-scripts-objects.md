@@ -13,16 +13,26 @@ If they are the old ones, filled, then a constant that the object merely pointed
 | Leave this record out of what workers compare. | Not built. It lies in the index, whose hash is its name. |
 | Have every worker follow them through each round, so that all come to one record. | To agree, workers had to forget a tensor that had once left. A restart in a second `Job` still differed, and later ties could not be saved. |
 | Give new tensors, and refuse at the first launch an object that assigns a tensor which something else holds. | Not built. A constant and a shared tensor look alike then, so it refuses both, and each is a sound script. |
-| **The three rules below.** | Kept. |
+| Fill a first tensor unless the saving job had set it aside and still held it, as seen through weak references. One worker told its view in an extra round before each save. A load that changed what it was handed was repeated with copies. Memory that the state shared with an optimizer was shared again. | Released, and removed. Six cases stayed wrong, since a constant and a shared tensor can look alike. Healthy workers' headers could differ, so a joiner had to take one member's word. The extra round could take a leaver's flush. |
+| Ask every object, dict or list that holds tensors for a declaration. | Not built. It stops most scripts, and for most the two meanings are the same. |
+| Fill in place by default, and refuse when a tensor is first replaced. | Not built. The refusal would come at the first epoch's end, for a script as plain as `seen["scores"] = []`. |
+| **Try the load at the start, and ask only if it replaces a tensor.** | Kept. |
 
-1. **A first tensor is filled in place, unless the saving job had set it aside and still held it.** Any other is new, with its ties, as from `torch.load`. That takes one look at the state, with weak references and no history.
-   Nobody can see whether the array behind `torch.from_numpy` is still held. So such a tensor, once let go, gets memory of its own before it is filled.
-2. **Workers need not agree on that.** Each one's view is true of a process that has the job's state, so any serves. Before a save, one worker tells its view in a round with no work, and all save that.
-   A copy has its donors' own. If those differ, the transfer takes the majority's header, or else one member's, and its log says that their states differ.
-3. **A load that changes what it was handed is repeated with separate copies of that.** It is then what `torch.load` gives.
+## The rule
 
-**Cost.** A save waits one round of notes, if an object that is neither a module nor an optimizer has tensors. A step pays nothing: the earlier design's two more calls of `state_dict()` in each round, 24 ms for 2,000 tensors, are gone.
-A load by the script's own code has a spare copy of those tensors on the host.
+1. An object is handed new tensors, as from `torch.load`. At the job's start it is handed a copy of its own state. If its tensors stay where they are, its load fills them, and both meanings agree. If not, it is refused until the script says `InPlace` or `ByValue`.
+   The wrapper's first copy is its own trial, so it asks only where a tensor differs from rank 0's.
+2. A dict or a list needs no declaration. The header says which of its parts are still those of the start. That follows from the objects' identity alone, is the same on every worker, and has had no open case, so it stayed.
+3. Memory that comes to be shared with a module or an optimizer is refused, since a restarted script would not share it. Two lists may hold one tensor: `best["loss"] = loss` beside `history.append(loss)` is too common to refuse, and nothing writes into it.
+4. A header now depends only on values. So a joiner that finds no majority for one raises, as it does for a slice.
 
-**What no look can tell.** A running worker's tensor that is not a first one may be a constant or shared, so [its copy](bugs/a-load-cut-off-a-view.md) gives a new one.
-By reading, a constant is overwritten if the saving worker began with a copy of it and has let that go, while the loading one began with the constant itself and has it still.
+**Cost.** An object that has tensors is loaded once more, at the start. An average whose load assigns needs one edit. A layer with loading code of its own is held twice during a load, on its device.
+`optimizer.load_state_dict(best)` without a `deepcopy` is refused when it first happens, which may be late in a run.
+
+## Schedulers
+
+An accepted change used to step each scheduler again from its start, with the old settings and with the new. That took 277 lines, and still kept old rates. A changed scheduler is now refused.
+One case was kept, since it is the usual cure after a collapse and is exact without any replay: a new rate multiplies the present one, for PyTorch's schedulers whose rates are in proportion to the first.
+
+The search of the heap for schedulers that were not declared went too. It found only those that the first update stepped. DDP loses undeclared state as well, and `ringsum drill` finds all kinds of it.
+A warning for an optimizer that has `initial_lr` and no declared scheduler was weighed, and would fire on the recipe's own Eden, which is told its step.

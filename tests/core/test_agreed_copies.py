@@ -81,6 +81,16 @@ def test_a_joiner_takes_nothing_from_two_members_that_differ(job, values):
     assert joiner.bytes_written == 0
 
 
+def test_a_joiner_takes_nothing_from_members_whose_headers_all_differ(job):
+    rings, models, settings = found(job, 4, 100)
+    for ring, model in zip(rings, models, strict=True):
+        model.header = ring.name.encode()
+    joiner = resized(Model(1), 100)
+    with pytest.raises(ringsum.JoinError, match="no majority says which is right"):
+        result_of(job, job.start(job.join, "x0", state=joiner, **settings), rings, step)
+    assert joiner.bytes_written == 0
+
+
 def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy(job):
     rings, models, settings = found(job, 3, 100)
     job.each(rings, step)

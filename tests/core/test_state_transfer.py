@@ -164,15 +164,6 @@ def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) 
     assert len(savers) == 1
 
 
-def test_members_whose_headers_differ_give_no_copy(job: Job) -> None:
-    with Training(job, 4) as training:
-        for name, model in training.models.items():
-            model.header = name.encode()
-        with pytest.raises(ringsum.JoinError, match="no majority"):
-            training.add("x0", joiner := Model(1))
-    assert not joiner.bytes_written
-
-
 def test_a_chunk_that_goes_bad_on_its_way_is_fetched_from_another(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -24,7 +24,7 @@ from open_bugs import given, is_open
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.job import requests, tasks
-from ringsum.torch import Batches
+from ringsum.torch import Batches, InPlace
 from support import until
 from torch import nn
 from torch.optim.lr_scheduler import (
@@ -143,7 +143,7 @@ class Averaging(Compressed):
         requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
         held = {"mean": torch.zeros(2)}
         average = SimpleNamespace(state_dict=held.copy, load_state_dict=held.update)
-        return super().make_state() | {"average": average}
+        return super().make_state() | {"average": InPlace(average)}
 
 
 @pytest.mark.parametrize("period", [5, 7])
@@ -153,11 +153,9 @@ def test_a_drain_next_to_a_periodic_save_of_an_objects_tensors_loses_no_residual
     assert "written off" not in output and "w2 evicted" not in output
 
 
-@is_open("a-saves-extra-round-took-a-flush")
 def test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual(launch):
     crew = launch(variant(Averaging, add_tasks=lambda self: self.job.every(self.job.save, steps=7)))
-    given(crew.codes() == [0, 0, 128 + SIGTERM], crew.output())
-    assert "written off" not in crew.output()
+    assert "written off" not in crew.ends(0, 0, 128 + SIGTERM).output()
 
 
 @is_open("a-flush-in-an-evaluation-is-lost")
@@ -311,7 +309,9 @@ SCHEDULES = {
 
 
 @pytest.mark.parametrize("kind", SCHEDULES)
-def test_a_schedule_that_is_made_longer_goes_on_as_if_it_had_always_been(launch, kind):
+def test_a_schedule_that_is_made_longer_is_refused_and_goes_on_once_it_follows_the_step(
+    launch, kind
+):
     schedule = SCHEDULES[kind]
 
     class Scheduled(Script):
@@ -323,12 +323,16 @@ def test_a_schedule_that_is_made_longer_goes_on_as_if_it_had_always_been(launch,
             super().update()
 
     launch(variant(Scheduled, steps=5), 1).ends()
-    crew = launch(variant(Scheduled, steps=10), 1, RINGSUM_ACCEPT="hyperparameters").ends()
-    plain, expected = crew.script(), []
-    for _ in range(10):
-        expected.append(plain.optimizer.param_groups[0]["lr"])
-        Script.update(plain)
-    assert [event["rate"] for event in crew.events("rate")][5:] == pytest.approx(expected[5:])
+    crew = launch(variant(Scheduled, steps=10), 1, RINGSUM_ACCEPT="hyperparameters").ends(BROKEN)
+    assert "RINGSUM_ACCEPT=state,hyperparameters" in crew.output() and len(crew.events("rate")) == 5
+
+    def update(self):
+        self.optimizer.param_groups[0]["lr"] = 0.01 * (1 - self.job.step / 10)
+        self.optimizer.step()
+
+    by_step = variant(Script, steps=10, make_state=lambda _: {}, update=update)
+    crew = launch(by_step, 1, RINGSUM_ACCEPT="state,hyperparameters").ends()
+    assert crew.result()[0]["param_groups"][0]["lr"] == pytest.approx(0.001)
 
 
 def test_a_resume_whose_optimizer_has_its_parameters_in_another_order_is_refused(launch):

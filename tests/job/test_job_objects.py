@@ -1,4 +1,4 @@
-"""A script's own object is, after a resume or a copy, as if nothing had happened. Or it is refused."""
+"""A script's own object is, after a resume or a copy, as if unbroken. Or it is refused."""
 
 import os
 

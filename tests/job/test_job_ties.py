@@ -95,7 +95,7 @@ def test_an_average_that_is_left_swapped_in_is_refused(swapper):
 def test_a_list_that_gains_the_models_own_tensors_is_refused(part):
     state = State(objects := {"model": torch.nn.Linear(2, 2), "kept": []})
     objects["kept"].append(part(objects["model"]))
-    with pytest.raises(JobError, match="kept/0.* now shares memory with model"):
+    with pytest.raises(JobError, match=r"kept/0.* now shares memory with model"):
         state.tensors()
 
 

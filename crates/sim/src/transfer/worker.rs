@@ -222,7 +222,7 @@ impl World {
                     self.figures.corrupt_chunks +=
                         u64::from(matches!(notice, Notice::Corrupt { .. }));
                     self.figures.outvoted += u64::from(matches!(notice, Notice::Outvoted { .. }));
-                    let starts_over = matches!(notice, Notice::StartingOver { .. });
+                    let starts_over = matches!(notice, Notice::StartingOver);
                     self.figures.restarted_downloads += u64::from(starts_over);
                     self.note(format_args!("w{host} says {notice:?}"));
                 }

@@ -41,7 +41,8 @@ sys.setprofile(watch)
 torch.manual_seed(0)
 net = torch.nn.Linear(4, 4)
 optimizer = torch.optim.AdamW(net.parameters(), 0.1)
-job = ringsum.torch.Job(net, optimizer, state={"tracked": Tracked()}, checkpoints="out")
+state = {"tracked": ringsum.torch.ByValue(Tracked())}
+job = ringsum.torch.Job(net, optimizer, state=state, checkpoints="out")
 
 
 def loss(x):

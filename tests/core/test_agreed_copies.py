@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import ringsum
 from copied_models import Model, Training
-from open_bugs import is_open
 from support import until
 
 
@@ -82,6 +81,16 @@ def test_a_joiner_takes_nothing_from_two_members_that_differ(job, values):
     assert joiner.bytes_written == 0
 
 
+def test_a_joiner_takes_nothing_from_members_whose_headers_all_differ(job):
+    rings, models, settings = found(job, 4, 100)
+    for ring, model in zip(rings, models, strict=True):
+        model.header = ring.name.encode()
+    joiner = resized(Model(1), 100)
+    with pytest.raises(ringsum.JoinError, match="no majority says which is right"):
+        result_of(job, job.start(job.join, "x0", state=joiner, **settings), rings, step)
+    assert joiner.bytes_written == 0
+
+
 def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy(job):
     rings, models, settings = found(job, 3, 100)
     job.each(rings, step)
@@ -93,7 +102,6 @@ def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_had_a_copy(j
         result_of(job, job.start(job.join, "x0", state=resized(Model(1), 100), **settings), rings)
 
 
-@is_open("a-copy-spoils-the-majoritys-check")
 def test_a_joiner_takes_nothing_from_two_that_differ_though_one_has_yet_to_discard(job):
     models = [resized(Model(0), 100) for _ in range(3)]
 

@@ -9,8 +9,10 @@ import socket
 import subprocess
 import sys
 from dataclasses import dataclass
+from importlib.metadata import version
 from pathlib import Path
 
+import pytest
 import ringsum
 import torch
 
@@ -24,6 +26,10 @@ KEEPING_PLACE = {
 """What has a script resume inside an epoch, where its framework alone would not."""
 COMMON = {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo", "HF_HUB_OFFLINE": "1"}
 SECRET = "the secret of a trial"
+HAS_LIGHTNING_2_4 = version("lightning").startswith("2.4.")
+needs_a_place_in_lightning = pytest.mark.skipif(
+    HAS_LIGHTNING_2_4, reason="ringsum keeps no place inside an epoch on this release"
+)
 
 _launchers = []
 

@@ -12,7 +12,7 @@ from sweeping import assert_ends_alike, batches, swept
 
 
 def released_cases():
-    for version in "0.1.0", "0.2.0":
+    for version in "0.1.0", "0.2.0", "366eaa30":
         with tarfile.open(HERE / "released" / f"orders-{version}.tar.xz") as archive:
             for name in sorted({each.partition("/")[0] for each in archive.getnames()}):
                 yield version, name
@@ -46,6 +46,8 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_resumes_at_its_sample_with_another_batch_size",
         "accelerate_waits_as_long_as_the_script_says",
         "accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops",
+        "accelerate_refuses_to_go_on_after_a_break_that_it_has_saved_as_a_stop",
+        "accelerate_begins_a_stage_afresh_after_loading_the_best_of_the_one_before",
         "lightning_leaves_a_stream_that_resumes_itself_alone",
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
@@ -57,7 +59,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch",
         "lightning_keeps_the_number_that_the_script_gives_its_stream",
         "lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them",
-        "lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size",
+        "lightning_refuses_another_batch_size_inside_a_limited_epoch_unless_told_to_go_on",
         "lightning_runs_an_epochs_start_after_a_stop",
         "lightning_resumes_a_stop_alike_if_one_worker_has_a_callback",
         "lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit",
@@ -143,88 +145,59 @@ BY_STEPS = {
 }
 
 
+@pytest.mark.parametrize("data", ["unrepeatable", "module's generator"])
 @pytest.mark.parametrize("framework", BY_STEPS)
-def test_a_resume_that_finds_another_order_says_so(framework, tmp_path):
-    job = swept(framework, tmp_path, "unrepeatable", BY_STEPS[framework], [("SIGKILL", 7)])
-    assert "the loader gives other batches" in job.succeeded().log
+def test_an_order_that_cannot_be_drawn_again_is_refused_before_any_save(framework, data, tmp_path):
+    choices = {"resume_in_epoch": True} if framework == "lightning" else {}
+    job = swept(framework, tmp_path, data, BY_STEPS[framework], choices=choices)
+    assert all(job.codes[0]) and "depends on something that no checkpoint has" in job.log
+    assert len(batches(job)) == 2 * (framework == "accelerate") and not job.files
 
 
 @pytest.mark.parametrize("framework", BY_STEPS)
-def test_a_resume_finds_an_order_that_a_modules_own_generator_drew(framework, tmp_path):
-    case = "module's generator", BY_STEPS[framework]
-    stock = swept(framework, tmp_path / "stock", *case, stock=True)
-    assert_ends_alike(swept(framework, tmp_path / "ours", *case, [("SIGKILL", 7)]), stock)
+def test_a_resume_that_finds_another_order_is_refused_unless_told_to_go_on(framework, tmp_path):
+    case, going_on = ("unrepeatable", BY_STEPS[framework]), {"on_other_order": "go on"}
+    swept(framework, tmp_path, *case, [("SIGKILL", 7)], restarts=0, choices=going_on)
+    assert all((refused := swept(framework, tmp_path, *case)).codes[0]) and not batches(refused)
+    resumed = swept(framework, tmp_path, *case, choices=going_on).succeeded()
+    assert "checkpoint's epoch. The rest of a resumed epoch may repeat" in resumed.log
 
 
-@is_open("an-order-that-cannot-be-drawn-again")
-def test_a_resume_finds_an_order_that_each_pass_shuffles_in_place(tmp_path):
-    stock = swept("accelerate", tmp_path / "stock", "unrepeatable", stock=True)
-    ours = swept("accelerate", tmp_path / "ours", "unrepeatable", stops=[("SIGKILL", 7)])
-    assert_ends_alike(ours, stock)
-
-
-@pytest.mark.parametrize("framework", ["transformers", "lightning"])
-def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(framework, tmp_path):
-    if framework == "lightning" and metadata.version("lightning").startswith("2.4."):
-        pytest.skip("this release resumes at an epoch's end by other rules")
-    every_four = {"saving": {"every_n_train_steps": 4}}
-    more = every_four if framework == "lightning" else BY_STEPS[framework] | {"save_steps": 4}
-    stock = swept(framework, tmp_path / "stock", more=more, stock=True)
-    ours = swept(framework, tmp_path / "ours", more=more, fault=[1, "validation", 1], restarts=1)
-    assert_ends_alike(ours, stock)
-
-
-@pytest.mark.parametrize("stops_early", [False, True])
-def test_trainer_ends_with_the_evaluation_that_a_kill_has_cut_short(stops_early, tmp_path):
-    more = BY_STEPS["transformers"] | {"save_steps": 4, "save_total_limit": None}
-    more |= {"stops early": stops_early, "max_steps": 20 if stops_early else 8}
-    stock = swept("transformers", tmp_path / "stock", more=more, stock=True)
-    evaluations = len(stock.succeeded().recorded("score")[0])
-    given(evaluations < 5, "it stops before its twentieth step")
-    kill = {"fault": [1, "validation", evaluations], "restarts": 1}
-    ours = swept("transformers", tmp_path / "ours", more=more, **kill)
-    given(len(ours.codes) == 2, "it is killed")
-    assert_ends_alike(ours, stock)
-
-
-def evaluations_after_a_kill(folder, more):
-    """The steps that Trainer's history has one for. The kill comes after the first epoch's."""
-    more = BY_STEPS["transformers"] | {"save_steps": 4, "max_steps": 8} | more
-    job = swept("transformers", folder, more=more, stops=[("SIGKILL", 6)])
-    given(len(job.codes) == 2, "it is killed")
-    return [step for step, _ in job.succeeded().recorded("score")[0]]
-
-
-def test_an_owed_evaluation_takes_the_place_of_eval_on_start(tmp_path):
-    more = {"eval_on_start": True, "stops early": True}
-    assert evaluations_after_a_kill(tmp_path, more) == [0, 4, 8]
-
-
-@is_open("eval-on-start-stops-a-resume-early")
-def test_eval_on_start_does_not_stop_a_resume_whose_step_has_been_evaluated(tmp_path):
-    more = {"eval_on_start": True, "stops early": True, "save_strategy": "epoch"}
-    assert evaluations_after_a_kill(tmp_path, more)[-1] == 8
-
-
-@is_open("a-kill-in-an-epochs-evaluation-skips-it")
-def test_trainer_owes_an_evaluation_to_a_callback_that_follows_the_epoch(tmp_path):
-    assert evaluations_after_a_kill(tmp_path, {"counts steps": True}) == [4, 8]
-
-
-def test_trainer_resumes_with_a_callback_whose_evaluation_needs_the_epochs_start(tmp_path):
-    assert evaluations_after_a_kill(tmp_path, {"counts steps": True})[-1] == 8
+@pytest.mark.parametrize("framework", BY_STEPS)
+def test_a_scripts_own_order_is_refused_inside_an_epoch_on_fewer_workers(framework, tmp_path):
+    more, command = BY_STEPS[framework], [str(HERE / f"scripts/swept_{framework}.py")]
+    swept(framework, tmp_path, "counting", more, [("SIGKILL", 7)], restarts=0)
+    job = run(None, tmp_path, workers=1, command=command, data="counting", more=more)
+    assert job.codes == [[1]] and "inside an epoch of 2 workers" in job.log and not batches(job)
 
 
 @pytest.mark.parametrize(
-    "framework",
+    "more",
     [
-        "accelerate",
-        "lightning",
-        pytest.param(
-            "transformers", marks=pytest.mark.xfail(strict=True, reason="it goes by steps")
-        ),
+        {"counts steps": True},
+        {"eval_on_start": True, "stops early": True},
+        {"eval_on_start": True, "stops early": True, "save_strategy": "epoch"},
     ],
+    ids=str,
 )
+def test_trainers_evaluations_after_a_kill_are_those_of_its_own_ddp(more, tmp_path):
+    more = BY_STEPS["transformers"] | {"save_steps": 4, "max_steps": 8} | more
+    ours, stock = (
+        swept(
+            "transformers",
+            tmp_path / f"{is_stock}",
+            "plain",
+            more,
+            [("SIGKILL", 6)],
+            stock=is_stock,
+        )
+        for is_stock in (False, True)
+    )
+    given(len(ours.codes) == len(stock.codes) == 2, "both are killed")
+    assert_ends_alike(ours, stock)
+
+
+@pytest.mark.parametrize("framework", BY_STEPS)
 def test_a_shuffled_epoch_ends_whole_on_fewer_workers(framework, tmp_path):
     more, command = BY_STEPS[framework], [str(HERE / f"scripts/swept_{framework}.py")]
     made = batches(swept(framework, tmp_path, more=more, stops=[("SIGKILL", 7)], restarts=0))
@@ -242,7 +215,6 @@ def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, 
     assert torch.load(tmp_path / f"out/checkpoint-{step}/ringsum.pt")["model"]["exact"]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing has yet shown that the break ended the epoch")
 def test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch(tmp_path):
     more, kill = {"habit": "break"}, {"fault": [0, "epoch's end", 1], "restarts": 1}
     stock = swept("accelerate", tmp_path / "stock", more=more, stock=True)

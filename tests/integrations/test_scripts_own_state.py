@@ -3,11 +3,7 @@
 from importlib.metadata import version
 
 import pytest
-from framework_trials import HERE, run
-
-
-def failing(case, reason):
-    return pytest.param(case, marks=pytest.mark.xfail(strict=True, reason=reason))
+from framework_trials import HERE, needs_a_place_in_lightning, run
 
 
 @pytest.mark.parametrize(
@@ -29,22 +25,38 @@ def failing(case, reason):
         "AStopInsideAnEpoch",
         "AStopByMaxSteps",
         "APlateauSchedulerAtAnEpochsEnd",
-        "APlateauSchedulerAfterAnEpochsLastBatch",
         "APlateauSchedulerAfterAValidation",
         "AnEarlyStopByTheTrainingsMean",
-        "ASaveBeforeAPlateauSchedulersMetric",
-        failing("AValidationAfterStepsThatItNeeds", "the resume validates before any step"),
-        failing("AnEpochsOwnEndAfterItsLastBatch", "that hook may need what the steps gathered"),
-        failing("ListedBatchesBesideOtherState", "set_epoch might wipe a place that it has loaded"),
-        failing("AnOrderThatIsFixedBeforeTheFit", "nothing shows that the script has told it"),
-        failing("AStopBeforeAnEpochsOwnEnd", "the script's own end of that epoch has been run"),
+        "AValidationAfterStepsThatItNeeds",
+        "ListedBatchesBesideOtherState",
+        "AnOrderThatIsFixedBeforeTheFit",
     ],
 )
-def test_lightning_goes_on_from_every_checkpoint_as_the_unbroken_fit_did(case, tmp_path):
-    if "After" in case and version("lightning").startswith("2.4."):
-        pytest.skip("this release resumes at an epoch's end by other rules")
+@needs_a_place_in_lightning
+def test_lightning_goes_on_from_every_checkpoint_with_the_unbroken_fits_batches(case, tmp_path):
     command = [str(HERE / "scripts/lightning_resumes.py"), case]
     run(None, tmp_path, workers=2, command=command).succeeded()
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "ASamplerThatNobodyIsSaidToTell",
+        "APlaceThatNobodyIsSaidToKeep",
+        "APlaceThatOnlyTheScriptsOwnSaveNeeds",
+    ],
+)
+@needs_a_place_in_lightning
+def test_lightning_asks_for_a_missing_choice_in_the_first_run(case, tmp_path):
+    command = [str(HERE / "scripts/lightning_resumes.py"), case]
+    run(None, tmp_path, workers=2, command=command).succeeded()
+
+
+@needs_a_place_in_lightning
+def test_lightning_refuses_a_resume_whose_sampler_the_script_has_not_told(tmp_path):
+    command = [str(HERE / "scripts/lightning_resumes.py"), "ListedBatchesThatAResumeDoesNotTell"]
+    job = run(None, tmp_path, workers=2, command=command)
+    assert all(job.codes[0]) and "Unsupported: w" in job.log and "gives other batches" in job.log
 
 
 def test_lightning_leaves_a_samplers_own_place_alone_on_fewer_workers(tmp_path):
@@ -66,10 +78,10 @@ def accelerate_resumes(case, folder):
         "a_stateful_loader",
         "a_stateful_loader_with_processes",
         "a_stateful_loader_that_shuffles",
-        failing("two_like_stages", "the script may have left out the first stage by itself"),
-        failing("a_stage_that_is_lengthened_to_the_firsts", "it is taken for the first stage"),
-        failing("a_zipped_loader", "only a loader whose epochs() is called keeps a place"),
-        failing("a_prefetcher", "a batch counts once the loader has given it"),
+        "two_like_stages",
+        "a_stage_that_is_lengthened_to_the_firsts",
+        "a_prefetcher_that_says_what_it_holds",
+        "a_batch_that_is_left_out",
     ],
 )
 def test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did(case, tmp_path):
@@ -79,12 +91,14 @@ def test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did(case, 
 
 
 @pytest.mark.parametrize(
-    ("case", "warning"),
+    ("case", "edit"),
     [
-        ("two_like_stages", "leave out the stages"),
-        ("two_stages", "is left out"),
-        ("a_zipped_loader", "so it begins again"),
+        ("two_unnamed_stages", 'stage="'),
+        ("a_zipped_loader", "zip(first.epochs(n), second.epochs(n))"),
+        ("a_prefetcher", "held="),
+        ("a_look_before_the_training", "use another loader"),
     ],
 )
-def test_accelerate_warns_of_a_place_that_it_cannot_find(case, warning, tmp_path):
-    assert warning in accelerate_resumes(case, tmp_path).log
+def test_accelerate_refuses_a_loop_that_it_could_not_resume_in_the_first_run(case, edit, tmp_path):
+    job = accelerate_resumes(case, tmp_path)
+    assert all(job.codes[0]) and edit in job.log and "whole = train()" in job.log

@@ -56,7 +56,7 @@ def resume(job, wrap, kind, state, most=None):
 def test_each_lane_goes_on_from_its_own_place_also_after_a_second_resume(
     job, wrap, kind, plan, left
 ):
-    first, state = resume(job, wrap, kind, old_state(kind, plan), most=2)
+    first, state = resume(job, wrap, kind, old_state(kind, plan, may_overrun=True), most=2)
     assert sorted(first + resume(job, wrap, kind, state)[0]) == left
 
 
@@ -68,7 +68,6 @@ def test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows
     assert len(resume(job, wrap, "own", {"may_overrun": True} | state)[0]) == 10
 
 
-@pytest.mark.xfail(strict=True, reason="a warm-up's state does not say whether its rate will fall")
 def test_a_schedule_that_would_overrun_is_refused_in_its_warm_up_too(job, wrap):
     plan = [("w0", 6, 1), ("w1", 2, 1), ("w2", 6, 1)]
     state = old_state("own", plan, rate_hold=json.dumps({"rate": 0.1, "is_falling": False}))

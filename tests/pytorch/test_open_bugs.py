@@ -36,26 +36,6 @@ def test_a_pass_follows_one_whose_exception_is_kept(wrap):
     assert kept and model.step == 1
 
 
-@is_open("own-shards-resume-inexactly-on-other-workers", AssertionError)
-def test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers(job, wrap):
-    def train(rank, workers, saved=None):
-        model, seen = wrap(nn.Linear(1, 1), None, rank, workers, job=f"j{workers}"), []
-        own = torch.arange(8).chunk(workers)[rank].tolist()
-        loader = Loader(model, DataLoader(torch.ones(8, 1), sampler=own), is_whole=False)
-        if saved:
-            loader.load_state_dict(saved)
-        for batch in loader:
-            model(batch).backward()
-            model.optimizer.step()
-            seen += loader.samples
-            if not saved:
-                break
-        return seen, loader.state_dict()
-
-    (first, saved), (second, _) = job.each(range(2), lambda rank: train(rank, 2))
-    assert sorted(first + second + train(0, 1, saved)[0]) == [*range(8)]
-
-
 @is_open("ctrl-c-ends-a-short-step", Error)
 def test_a_collective_can_be_repeated_after_ctrl_c(wrap):
     class Interrupting:

@@ -9,7 +9,7 @@ import ringsum
 import torch
 from ringsum.torch import EvalLoader, Loader, Unsupported
 from test_loader import counting, flat, saved, steps_of
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, SubsetRandomSampler
 
 
 class Batches:
@@ -155,13 +155,37 @@ def test_an_overflow_in_an_epochs_last_step_adds_no_step(job, wrap):
 
 
 @pytest.mark.parametrize("kind", ["own", "stream"])
-def test_a_resume_in_another_order_counts_the_rest_of_its_epoch_as_lost(wrap, kind, caplog):
+def test_a_resume_in_another_order_is_refused_before_any_step(wrap, kind):
     loader, source = loader_of(model := counting(wrap), kind)
     states = [saved(loader) for _ in steps_of(model, loader)]
     source.part = slice(None, None, -1)
     loader.load_state_dict(states[4])
+    with pytest.raises(Unsupported, match="other batches than it had"):
+        next(iter(loader))
+
+
+def test_an_order_that_no_resume_could_have_is_refused_at_the_first_save_inside_an_epoch(wrap):
+    inner = DataLoader(range(46), 2, sampler=SubsetRandomSampler(range(46)))
+    loader = Loader(model := counting(wrap), inner, is_whole=False)
+    assert flat(steps_of(model, loader)) == [*range(46)] and saved(loader)
+    next(steps_of(model, loader))
+    with pytest.raises(Unsupported, match="each pass over the sampler has another order"):
+        saved(loader)
+
+
+def test_a_misspelt_choice_for_another_order_is_refused(wrap):
+    with pytest.raises(ValueError, match="go on"):
+        loader_of(counting(wrap), "own", on_other_order="go_on")
+
+
+@pytest.mark.parametrize("kind", ["own", "stream"])
+def test_a_resume_that_goes_on_in_another_order_counts_its_rest_as_lost(wrap, kind, caplog):
+    loader, source = loader_of(model := counting(wrap), kind, on_other_order="go on")
+    states = [saved(loader) for _ in steps_of(model, loader)]
+    source.part = slice(None, None, -1)
+    loader.load_state_dict(states[4])
     assert len([*steps_of(model, loader)]) == loader.lost == 18
-    assert "may repeat some samples" in caplog.text
+    assert "may repeat samples" in caplog.text
 
 
 def test_a_sampler_that_counts_its_own_passes_resumes_with_the_jobs_count(wrap):

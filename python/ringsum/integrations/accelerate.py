@@ -4,7 +4,6 @@ import logging
 import os
 import threading
 from collections.abc import Mapping, Sequence
-from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -17,9 +16,9 @@ from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
-from ringsum.integrations.generators import State
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.numbering import Numbering
+from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 from ringsum.torch.data.prefetch import loading_settings
 from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
@@ -34,7 +33,7 @@ _ALONE = "w%d has waited for the others in save_state(). Every worker must call 
 
 
 class Accelerator(accelerate.Accelerator):
-    """As Accelerate's, with two more keywords.
+    """As Accelerate's, with three more keywords.
 
     A prepared loader also has `epochs(n)`, which resumes at its place. A prepared model also has
     `step`, `last_step`, `flush_every`, `flush_at`, `save`, `collectives`, `ring` and `is_leader`.
@@ -42,6 +41,7 @@ class Accelerator(accelerate.Accelerator):
     Args:
         ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
         lengths: The frames of the first prepared loader's samples, to share those out evenly.
+        on_other_order: With "go on", a place in the data that is not exact is only warned of.
     """
 
     def __init__(
@@ -49,9 +49,11 @@ class Accelerator(accelerate.Accelerator):
         *args: Any,
         ringsum: Mapping[str, Any] | None = None,
         lengths: Sequence[float] | None = None,
+        on_other_order: OnOtherOrder = "refuse",
         **kwargs: Any,
     ) -> None:
         self.ringsum, self._lengths = Hooks(ringsum), lengths
+        self._others = OtherOrders(on_other_order, "the Accelerator")
         self._given_optimizers: list[Optimizer] = []
         self._loaders: list[epochs.Epochs] = []
         self._trained: list[Any] = []
@@ -76,7 +78,7 @@ class Accelerator(accelerate.Accelerator):
         def count_step() -> bool:
             names["step"] += 1
             for loader in self._loaders:
-                loader.note_step()
+                loader.note_sum(self.step % self.gradient_accumulation_steps)
             flushes.request(names["ring"], names["step"] + 1)
             return False
 
@@ -111,27 +113,26 @@ class Accelerator(accelerate.Accelerator):
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
         if isinstance(data_loader, epochs.Epochs):
             return data_loader
-        early: State = {}
         is_balanced = self._lengths is not None and not self._loaders
         if _has_unbatched_sampler(data_loader) and not (self.dispatch_batches or is_balanced):
             prepared = _with_its_sampler(self, data_loader)
         elif self._lengths is None or self._loaders:
-            with (
-                epochs.noting_an_early_pass(early)
-                if self.use_stateful_dataloader
-                else nullcontext()
-            ):
-                prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
+            prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
         else:
             check_is_plain(data_loader.sampler, RandomSampler, SequentialSampler)
             order = {"seed": broadcast_object_list([torch.initial_seed() % 2**32])[0]}
             order["shuffle"] = isinstance(data_loader.sampler, RandomSampler)
             batches = BalancedBatches(data_loader, self._lengths, data_loader.batch_size, **order)
             prepared = on_device(self, rebatched(data_loader, batches))
-        self._loaders.append(loader := epochs.extended(prepared, self._trained, early))
+        self._loaders.append(loader := epochs.extended(prepared, self._trained, self._others))
         if is_balanced or (self.use_seedable_sampler and self.dataloader_config.data_seed is None):
             loader.passes.generators.keep_always("initial_seed")  # It is torch.initial_seed().
         return loader
+
+    def backward(self, *args: Any, **kwargs: Any) -> None:
+        for loader in self._loaders:
+            loader.note_backward()
+        super().backward(*args, **kwargs)
 
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
         """Inside `epochs()`, `load_state` has already put the loader where it was."""
@@ -144,8 +145,15 @@ class Accelerator(accelerate.Accelerator):
         self._trained, self._loaders = [], []
         return super().free_memory(*objects)
 
-    def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Path:
-        """Every worker calls it. When it returns, the checkpoint is whole."""
+    def save_state(
+        self, output_dir: Any = None, *args: Any, held: int | None = None, **kwargs: Any
+    ) -> Path:
+        """Every worker calls it. When it returns, the checkpoint is whole.
+
+        Args:
+            held: In a loop over batches that reads ahead, how many it has taken and not yet used.
+        """
+        epochs.check_save(self._loaders, held)
         config = self.project_configuration
         is_automatic = config.automatic_checkpoint_naming
         alone = threading.Timer(_ALONE_SECONDS, logger.warning, (_ALONE, self.process_index))
@@ -155,7 +163,7 @@ class Accelerator(accelerate.Accelerator):
                 output_dir = self._numbering.next_folder(config)
             with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
                 alone.cancel()
-                ours = self._state_dict()
+                ours = self._state_dict(held)
                 config.automatic_checkpoint_naming = False  # It deletes before it has written.
                 super().save_state(draft, *args, **kwargs)
                 if self.is_main_process:
@@ -163,8 +171,6 @@ class Accelerator(accelerate.Accelerator):
         finally:
             alone.cancel()
             config.automatic_checkpoint_naming = is_automatic
-        if self.is_main_process:
-            epochs.note_save(self._loaders, ours, Path(output_dir))
         if is_automatic and config.total_limit and self.is_main_process:
             saves.writer(self.ringsum).remove(self._numbering.surplus(config))
         return Path(output_dir)
@@ -181,7 +187,7 @@ class Accelerator(accelerate.Accelerator):
         if not any(loader.is_in_epochs for loader in self._loaders):
             for model, step in zip(self._trained, steps, strict=False):
                 vars(model)["step"] = step
-        if epochs.load(self._loaders, saved, path.parent):
+        if epochs.load(self._loaders, saved, path.parent, self._others):
             self.step = 0  # Those loaders resume at a step's first batch.
 
     def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:
@@ -200,12 +206,13 @@ class Accelerator(accelerate.Accelerator):
         else:
             super().save(obj, f, *args, **kwargs)
 
-    def _state_dict(self) -> dict[str, Any]:
-        unapplied = self.step % self.gradient_accumulation_steps
+    def _state_dict(self, held: int | None) -> dict[str, Any]:
         states = self.ringsum.state_dict()
         counts = zip(self._trained, states.values(), strict=False)
         steps = [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts]
-        return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied)
+        is_mid_step = any(each.get("is_mid_step") for each in states.values())
+        unapplied = None if held is None else held + self.step % self.gradient_accumulation_steps
+        return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied, is_mid_step)
 
 
 def _refuse_the_wrappers_method(*_: object) -> NoReturn:

@@ -1,6 +1,5 @@
 """What the integrations add to a framework's loader: even frames, and a place to resume at."""
 
-import logging
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -10,10 +9,9 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset
 
 from ringsum.torch.data import partition
+from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.data.prefetch import loading_settings
 from ringsum.torch.errors import Unsupported
-
-logger = logging.getLogger("ringsum")
 
 
 class BalancedBatches:
@@ -83,7 +81,9 @@ class OldPlace(NamedTuple):
     """By which that epoch's order was drawn, unless the sampler drew it by itself."""
 
 
-def old_place(saved: Mapping[str, Any], accumulation: int = 1) -> OldPlace | None:
+def old_place(
+    saved: Mapping[str, Any], others: OtherOrders, accumulation: int = 1
+) -> OldPlace | None:
     """Where in the data a checkpoint is, if it is from before lockstep, when ringsum dealt."""
     if (loader := saved.get("loader")) is None:
         return None
@@ -97,9 +97,10 @@ def old_place(saved: Mapping[str, Any], accumulation: int = 1) -> OldPlace | Non
         is_uneven, steps, workers = False, loader["position"], len(loader["layout"]["ranks"])
         seed = loader["layout"].get("seed")
     if steps and (is_uneven or workers != dist.get_world_size()):
-        logger.warning(
+        others.meet(
             "an older ringsum dealt the checkpoint's epoch in its own way, for a fault, lengths= "
-            "or other workers. The rest of that epoch may repeat some samples and lack others"
+            "or other workers",
+            "End that epoch with that release",
         )
     epoch, batches = loader["epoch"], steps * accumulation * workers // dist.get_world_size()
     return OldPlace(epoch, batches, None if seed is None else seed + epoch)

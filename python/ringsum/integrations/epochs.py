@@ -1,54 +1,50 @@
-"""Gives Accelerate's loaders `epochs(n)`, since Accelerate keeps no place in the data."""
+"""Gives Accelerate's loaders `epochs(n)`, since Accelerate keeps no place in the data.
 
-import logging
+An epoch's first pass over the loader is the one that trains. A checkpoint has the batches that this
+pass had given at its last step. A script that does not fit that rule is refused in its first run.
+"""
+
 import math
-import secrets
-import traceback
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import chain, islice
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 import torch
 from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard
 from accelerate.state import GradientState
 from torch.utils.data import RandomSampler
 
-from ringsum.core import files
 from ringsum.integrations import marks
 from ringsum.integrations.batches import OldPlace, old_place
-from ringsum.integrations.generators import (
-    Generators,
-    State,
-    held_generators,
-    keeping_globals,
-    parts_of,
-)
+from ringsum.integrations.generators import held_generators
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes
 from ringsum.torch.data.old_states import is_unclear
+from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.errors import Unsupported
 
-logger = logging.getLogger("ringsum")
-
-_LIKE_LOOPS = (
-    "the checkpoint is from loop %d over loader.epochs(%d), and this launch's first such loop goes "
-    "on from it. Have the script leave out the stages that it has finished"
+_SECOND_PASS = (
+    "the script trains on a second pass over its loader in one epoch, and a checkpoint keeps the "
+    "place of the first. To look at the data before an epoch's training, use another loader"
 )
-_LEFT_OUT = (
-    "the loop over loader.epochs(%d) is left out, since the checkpoint is from a later one, over "
-    "epochs(%d). If you have lengthened that one, call loader.resume_at(its steps) before it"
+_SAME_STAGE = (
+    "this is a second loop over loader.epochs(), and a resume could not tell it from the first. "
+    'Give this one a name of its own, as in loader.epochs(n, stage="fine-tuning")'
 )
-_TRAINED_AGAIN = (
-    "the checkpoint had finished this epoch, and another pass now trains on it again. If a pass "
-    "only looks at the data, give it a line of its own, under torch.no_grad()"
+_OTHER_STAGE = (
+    "the checkpoint is from inside the stage {!r} of loader.epochs(), and the script has come to "
+    "the stage {!r}. Keep the stages' names, or call loader.resume_at(0) to begin this one afresh"
 )
-_NO_PLACE = (
-    "prepared loader %d was read in training outside its epochs(), so it begins again. To keep "
-    "its place too, write: for epoch, _ in zip(first.epochs(n), second.epochs(n))"
+_BROKEN_OFF = (
+    "the script has left its loop over batches early, has saved, and now goes on to the next "
+    "epoch. A resume from that checkpoint would go back into the loop. Call loader.end_epoch() "
+    "before such a save"
+)
+_READS_AHEAD = (
+    "the script takes batches before it trains on them, so a resume would leave those out. Inside "
+    "the loop over batches, give save_state() held=, the number that it has taken and not yet "
+    "used. After that loop, call loader.end_epoch() before the save"
 )
 
 
@@ -60,8 +56,28 @@ class Place:
     """The generator that shuffles, as the epoch began, in a checkpoint that has no marks."""
     is_unclear: bool = False
     """An old checkpoint does not say whether the last epoch's end had been run."""
+    stages: Sequence[str] = ()
+    total: int = 0
+    """The name of each loop over `epochs()` until the checkpoint, and the last one's epochs."""
     loops: Sequence[int] = ()
-    """The argument of each call of `epochs()` until the checkpoint, as for a script's stages."""
+    """The epochs of each such loop, in a checkpoint from before stages had names."""
+
+
+@dataclass
+class _Training:
+    """An epoch's first pass."""
+
+    record: Pass
+    counted: int
+    counted_before: int
+    """The batches that it had given at its last step, and at the step before."""
+    backwards: int = 0
+    is_open: bool = True
+    has_stepped: bool = False
+    was_read_whole: bool = False
+    """Before its first step."""
+    is_saved_broken: bool = False
+    """The script has saved after a `break`, and has not said that this ended the epoch."""
 
 
 class Epochs:
@@ -75,40 +91,38 @@ class Epochs:
     flush_epochs = is_in_epochs = False
     trained: Sequence[Any]
     passes: Passes
-    _open: list[Pass]
-    _undecided: tuple[tuple[Path, str], ...] = ()
-    """A note for each checkpoint since a `break`, which either ends an epoch or stops the run."""
     _loaded: Place | None = None
     _start: Place | None = None
     """Where the epoch under way began, in this launch."""
-    _training: Pass | None = None
-    """The pass of that epoch in which a model has stepped."""
-    _latest: Pass | None = None
-    _loops: tuple[int, ...] = ()
-    _unfollowed = 0
-    """Open passes outside `epochs()`."""
-    _trains_unfollowed = False
-    _counts_itself = _is_read = _has_trained = False
-    _reads_with_grad = False
-    """If the checkpoint's pass did, a pass without gradients is not the one that resumes it."""
-    _readers: dict[Pass, str]
-    """The line of the script that read each pass of this epoch, up to the one that trains."""
-    _saved_looks: Sequence[str] = ()
+    _training: _Training | None = None
+    _stages: Sequence[str] = ()
+    _total = _sums = 0
+    _unfollowed: tuple[int, ...] = ()
+    """For each open pass outside `epochs()`, the sums that had been made as it began."""
+    _counts_itself = _is_read = _has_trained = _is_ended = False
+    _reads_ahead: bool | None = None
+    """In every epoch, the script had taken more batches at its first step than it had used."""
 
-    def epochs(self, total: int) -> Iterator[int]:
-        """`range(total)`, except that it goes on from a state that was loaded before it."""
-        self._loops += (int(total),)
-        if self._loaded and self._is_finished_stage(self._loaded.loops):
+    def epochs(self, total: int, stage: str = "") -> Iterator[int]:
+        """`range(total)`, except that it goes on from a state that was loaded before it.
+
+        Each further loop over one loader needs its own `stage`. A resume leaves out finished ones.
+        """
+        if not self._enter(stage, int(total)):
             return
         self._begin(start := self._known() or Place())
-        self.is_in_epochs, self._counts_itself = True, False
+        self.is_in_epochs, self._counts_itself, self._total = True, False, int(total)
         try:
             for epoch in range(start.epoch, total):
                 yield epoch
-                self._end_the_epoch()
+                self._end_the_epoch(is_last=epoch + 1 == total)
                 self._begin(Place(epoch + 1))
         finally:
             self.is_in_epochs = False
+
+    def end_epoch(self) -> None:
+        """Says that a `break` has ended this epoch. Otherwise a save keeps its batch."""
+        self._is_ended = True
 
     @property
     def epoch(self: Any) -> int:
@@ -135,39 +149,45 @@ class Epochs:
         mark = old.mark.moved_to(position * GradientState().num_steps)
         self._loaded = Place(epoch, mark, old.order)
 
-    def place(self, unapplied: int) -> Place | None:
-        """For a checkpoint, which has no gradient of the last `unapplied` batches."""
-        start = self._loaded or self._start
+    def place(self, unapplied: int | None, is_mid_step: bool) -> Place | None:
+        """For a checkpoint, which lacks the last `unapplied` batches if the script has said so."""
+        start, training = self._loaded or self._start, self._training
         if start is None or start is _UNKNOWN or (self._has_trained and self._start is None):
             return None
-        if self._loaded or (start.mark.batches and not self._training):
+        if self._loaded:
             return start
-        if self._training is None or self._training.is_over:
-            return Place(start.epoch + self._has_ended(), self.passes.mark_between())
-        return Place(start.epoch, self._training.mark(max(0, self._training.given - unapplied)))
+        if self._is_ended or (training and training.record.is_over and unapplied is None):
+            epoch, mark = start.epoch + 1, self.passes.mark_between()
+        elif training is None:
+            epoch, mark = (
+                start.epoch,
+                start.mark if start.mark.batches else self.passes.mark_between(),
+            )
+        else:
+            counted = training.counted_before if is_mid_step else training.counted
+            if unapplied is not None:
+                counted = max(0, training.record.given - unapplied)
+            epoch, mark = start.epoch, training.record.mark(counted)
+            training.is_saved_broken = not (training.is_open or training.record.is_over)
+        return Place(epoch, mark, stages=self._stages, total=self._total)
 
-    def looks(self) -> list[str]:
-        """For a checkpoint: the lines that only looked at the data before this epoch's training."""
-        if self._training is None or self._training not in self._readers:
-            return [*self._saved_looks]
-        return sorted({*self._readers.values()} - {self._readers[self._training]})
+    def note_backward(self) -> None:
+        if self._training:
+            self._training.backwards += 1
 
-    def note_save(self, note: Path, token: str) -> None:
-        """If the script goes on to the next epoch, that checkpoint is told that this one ended."""
-        if self._training and self._has_ended() and not self._training.is_over:
-            self._undecided += ((note.absolute(), token),)
-
-    def note_step(self) -> None:
-        """A pass in which no model steps is a look at the data, and moves no place."""
-        if self._open and self._training not in self._open:
-            if self._training and self._training.given == self._training.skipped:
-                logger.warning(_TRAINED_AGAIN)
-            self._training = self._open[-1]
-        elif not self._training and self._latest and self._latest.given == self._latest.skipped:
-            logger.warning(_TRAINED_AGAIN)  # It was taken for a look, and given the whole epoch.
-        self._training = self._training or self._latest
-        self._has_trained |= self._is_read
-        self._trains_unfollowed |= self._unfollowed > 0
+    def note_sum(self, unapplied: int) -> None:
+        """With `sync_each_batch`, the last `unapplied` batches are summed and in no step yet."""
+        self._sums, self._has_trained = self._sums + 1, self._has_trained or self._is_read
+        if (training := self._training) is None:
+            return
+        record = training.record
+        if not training.has_stepped and (taken := record.given - record.skipped):
+            is_ahead = taken > max(training.backwards, GradientState().num_steps)
+            self._reads_ahead = is_ahead and self._reads_ahead is not False
+            training.was_read_whole = is_ahead and record.is_over
+        if (counted := record.given - unapplied) > training.counted:
+            training.counted_before, training.counted = training.counted, counted
+        training.has_stepped = True
 
     def load_place(self, place: Place) -> None:
         """As under DDP, going back to an earlier state does not send a running loop back."""
@@ -183,28 +203,36 @@ class Epochs:
         return super().__getattr__(name)  # type: ignore[misc]
 
     def __iter__(self: Any) -> Iterator[Any]:
-        begin, self._is_read = super().__iter__, True  # type: ignore[misc]
-        is_score = self.is_resuming and self._reads_with_grad and not torch.is_grad_enabled()
-        is_look = is_score or self._training in self._open
-        if is_look or not (self.is_in_epochs or self._counts_itself):
-            self._unfollowed += not is_look
+        begin, sums, self._is_read = super().__iter__, self._sums, True  # type: ignore[misc]
+        if not (self.is_in_epochs or self._counts_itself):
+            self._unfollowed += (sums,)
             try:
                 yield from begin()
             finally:
-                self._unfollowed -= not is_look
+                index = self._unfollowed.index(sums)
+                self._unfollowed = self._unfollowed[:index] + self._unfollowed[index + 1 :]
             return
         if self._counts_itself and (self._loaded or not self._start or self._has_ended()):
             if not self._loaded:
-                self._end_the_epoch()
+                self._end_the_epoch(is_last=False)
             self._begin(self._known() or Place(self.epoch))
-        self.set_epoch(self._start.epoch)
-        reading = self.passes.open(begin, None if self._training else self._start.mark)
-        self._open.append(record := reading.record)
-        self._latest = record
-        if not self._training:
-            self._reads_with_grad = torch.is_grad_enabled()
-            caller = traceback.extract_stack(limit=2)[0]
-            self._readers[record] = f"{caller.name}: {caller.line}"  # An edit moves its number.
+        if not (self._training and self._training.is_open):
+            self.set_epoch(self._start.epoch)
+        if self._training is None:
+            yield from self._train(begin)
+            return
+        for batch in begin():
+            yield batch
+            if self._sums != sums:
+                raise Unsupported(_SECOND_PASS)
+
+    def _train(self, begin: Any) -> Iterator[Any]:
+        assert self._start is not None
+        loader = self.passes.loader
+        if getattr(loader, "_initial_iter_for_state_dict", False):
+            loader.load_state_dict({})  # Preparing it began a pass, whose generators are unknown.
+        record = (reading := self.passes.open(begin, self._start.mark)).record
+        self._training = training = _Training(record, record.skipped, record.skipped)
         try:
             for batch in reading:
                 step = (record.given - 1) // GradientState().num_steps
@@ -213,39 +241,34 @@ class Epochs:
                         model.flush_at(model.step + 2)
                 yield batch
         finally:
-            self._open.remove(record)
-        if record.given == record.skipped:  # The checkpoint was from the epoch's last step.
-            if self._readers.get(record) in self._saved_looks:
-                with keeping_globals({}):  # The checkpoint has this look's draws already.
-                    head = [*islice(batches := begin(), 1)]
-                yield from chain(head, batches)
-            else:
-                self._training = self._training or record
+            training.is_open = False
 
-    def _is_finished_stage(self, saved: Sequence[int]) -> bool:
-        """A script may also leave out such loops by itself, and go straight to the checkpoint's."""
-        if len(self._loops) >= len(saved):
+    def _enter(self, stage: str, total: int) -> bool:
+        """Returns False for a stage that the loaded checkpoint has finished."""
+        loaded, before = self._loaded or Place(), self._stages
+        if stage in before and not self._loaded:
+            raise Unsupported(_SAME_STAGE)
+        self._stages = (*(x for x in dict.fromkeys((*loaded.stages, *before)) if x != stage), stage)
+        if len(before) + 1 < len(loaded.loops):
+            return not total == loaded.loops[len(before)] != loaded.loops[-1]
+        if stage in loaded.stages[:-1]:
             return False
-        total = self._loops[-1]
-        if total != saved[-1] and self._loops == tuple(saved[: len(self._loops)]):
-            logger.warning(_LEFT_OUT, total, saved[-1])
-            return True
-        if total == saved[len(self._loops) - 1]:
-            logger.warning(_LIKE_LOOPS, len(saved), total)
-        self._loops = *saved[:-1], total
-        return False
+        if stage in loaded.stages:
+            self._stages = loaded.stages
+        elif loaded.stages:
+            if loaded.stages[-1] not in before and loaded.epoch < loaded.total:
+                raise Unsupported(_OTHER_STAGE.format(loaded.stages[-1], stage))
+            self._loaded = None
+        return True
 
-    def _end_the_epoch(self) -> None:
-        if self._start and not self._latest:  # As after a zip whose first loader had ended.
+    def _end_the_epoch(self, *, is_last: bool) -> None:
+        if self._training and self._training.is_saved_broken and not is_last:
+            raise Unsupported(_BROKEN_OFF)
+        if self._start and not self._training:  # As after a zip whose first loader had ended.
             self.passes.generators.restore(held_generators(self._start.mark.now))
-        for note, token in self._undecided:
-            with suppress(FileNotFoundError):  # That checkpoint has been removed.
-                note.write_text(token)
-                files.sync(note)
 
     def _begin(self, start: Place) -> None:
-        self._undecided, self._readers = (), {}
-        self._start, self._loaded, self._training, self._latest = start, None, None, None
+        self._start, self._loaded, self._training, self._is_ended = start, None, None, False
         if getattr(self.passes.loader, "next_iter_state", None):
             self.passes.loader.next_iter_state = None  # A StatefulDataLoader has loaded rank 0's.
         if (generator := self._generator()) and start.order is not None:
@@ -254,7 +277,10 @@ class Epochs:
             self.passes.resume_between(start.mark.between or {})
 
     def _has_ended(self) -> bool:
-        return self._training is not None and self._training not in self._open
+        """For a script that counts epochs itself. A resume from an epoch's last step makes none."""
+        if (training := self._training) is None or training.is_open:
+            return False
+        return training.has_stepped or training.record.skipped > 0
 
     def _known(self) -> Place | None:
         if self._loaded is _UNKNOWN:
@@ -295,111 +321,97 @@ class _Dispatcher(Epochs, DataLoaderDispatcher):
 _UNKNOWN = Place()
 
 
-@contextmanager
-def noting_an_early_pass(before: State) -> Iterator[None]:
-    """Accelerate asks a stateful loader for its state as it prepares it, which draws an order."""
-    from torchdata.stateful_dataloader import StatefulDataLoader  # type: ignore[import-untyped]
-
-    def state_dict(loader: Any, usual: Any = StatefulDataLoader.state_dict) -> Any:
-        before.update(before or Generators(loader).everything())
-        return usual(loader)
-
-    with patch.object(StatefulDataLoader, "state_dict", state_dict):
-        yield
-
-
-def extended(prepared: Any, trained: Sequence[Any], early: State) -> Epochs:
+def extended(prepared: Any, trained: Sequence[Any], others: OtherOrders) -> Epochs:
     """It shares all its attributes with `prepared`, which Accelerate saves and loads."""
     loader = object.__new__(_Dispatcher if isinstance(prepared, DataLoaderDispatcher) else _Shard)
     loader.__dict__ = vars(prepared)
-    loader.trained, loader.passes, loader._open = trained, passes_of(prepared), []
-    loader.passes.early = early
+    loader.trained, loader.passes = trained, passes_of(prepared, others)
     return loader
 
 
-def passes_of(loader: Any) -> Passes:
+def passes_of(loader: Any, others: OtherOrders) -> Passes:
     """A dispatcher reads a batch for each worker at a time."""
     is_joined = isinstance(loader, DataLoaderDispatcher) and not loader.split_batches
     is_prepared = isinstance(loader, DataLoaderDispatcher | DataLoaderShard)
-    return Passes(loader.base_dataloader if is_prepared else loader, _workers() if is_joined else 1)
+    plain = loader.base_dataloader if is_prepared else loader
+    return Passes(plain, others, _workers() if is_joined else 1)
 
 
-def _batch_size(loader: Epochs) -> int | None:
-    sizes = (getattr(each, "batch_size", None) for each in parts_of(loader.passes.loader))
-    return next((each for each in sizes if type(each) is int), None)
+def check_save(loaders: Sequence[Epochs], held: int | None) -> None:
+    """Refuses a save from which a resume would not be exact, before anything is written."""
+    if held is not None and held < 0:
+        raise ValueError(f"held is {held}, and must not be negative")
+    begun = [(each, each._training) for each in loaders if each._training and not each._loaded]
+    has_run_out = any(training.record.is_over and each.is_in_epochs for each, training in begun)
+    for loader, training in begun:
+        is_over = training.record.is_over
+        if has_run_out and not (training.is_open or is_over or held is not None):
+            loader.end_epoch()  # A zip leaves its other loaders when one has run out.
+        if loader._is_ended or (is_over and held is None and not training.was_read_whole):
+            continue
+        if held is None and loader._reads_ahead:
+            raise Unsupported(_READS_AHEAD)
+        loader.passes.check_order()
+    for index, loader in enumerate(loaders if begun else ()):
+        if any(sums < loader._sums for sums in loader._unfollowed):
+            loader.passes.others.meet(
+                f"prepared loader {index} is read in training outside its epochs()",
+                "Write: for epoch, _ in zip(first.epochs(n), second.epochs(n))",
+            )
 
 
-def _for_size(mark: Mark, old: int | None, new: int | None) -> Mark:
-    """A launch may have another batch size, as after running out of memory."""
-    if not (old and new and mark.batches) or old == new:
-        return mark
-    batches, repeats = divmod(mark.batches * old, new)
-    if repeats:
-        logger.warning("with its new batch size, this worker repeats %d samples", repeats)
-    return mark.moved_to(batches)
-
-
-def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
+def state_dict(
+    loaders: Sequence[Epochs], unapplied: int | None, is_mid_step: bool
+) -> dict[str, Any]:
     """All call it."""
-    places = [loader.place(unapplied) for loader in loaders]
+    places = [loader.place(unapplied, is_mid_step) for loader in loaders]
     return {
         "places": [
-            x and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
+            x
+            and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
+            | {"stages": [*x.stages], "total": x.total}
             for x in places
         ],
-        "token": secrets.token_hex(8),
-        "batch_sizes": [*map(_batch_size, loaders)],
-        "reads_with_grad": [each._reads_with_grad for each in loaders],
-        "looks": [each.looks() for each in loaders],
-        "loops": [[*(x._loaded.loops if x._loaded else x._loops)] for x in loaders],
-        "unfollowed": [
-            index for index, x in enumerate(loaders) if x._trains_unfollowed and x._unfollowed
-        ],
+        "batch_sizes": [each.passes.batch_size for each in loaders],
+        "loops": [[*x.loops] if x else [] for x in places],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
 
 
-def note_save(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> None:
-    """On the worker that has written it."""
-    for index, loader in enumerate(loaders):
-        loader.note_save(_end_note(folder, index), saved["token"])
-
-
-def _end_note(folder: Path, loader: int) -> Path:
-    """It holds its checkpoint's token, since a later save into that folder leaves it there."""
-    return folder / f"ringsum.ended-{loader}"
-
-
-def load(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> bool:
+def load(
+    loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path, others: OtherOrders
+) -> bool:
     """Gives each loader its place in a checkpoint. Returns whether that has any."""
-    places: list[Place | None] = []
-    for index, each in enumerate(saved.get("places", [])):
-        if each and "marks" in saved:
-            mark = marks.own(saved["marks"][index])
-            if (note := _end_note(folder, index)).exists() and note.read_text() == saved["token"]:
-                places.append(Place(each["epoch"] + 1, Mark(between=mark.now)))
-                continue
-            if index < len(loaders):
-                mark = _for_size(mark, saved["batch_sizes"][index], _batch_size(loaders[index]))
-        else:
-            mark = Mark(each["batches"] // _workers() if each else 0)
-        places.append(each and Place(each["epoch"], mark, each["order"]))
-    if old := old_place(saved, GradientState().num_steps):
+    places = [
+        each and _place(loader, index, saved, folder)
+        for index, (loader, each) in enumerate(zip(loaders, saved.get("places", []), strict=False))
+    ]
+    if old := old_place(saved, others, GradientState().num_steps):
         places = [_upgraded(saved["loader"], old)] * len(loaders)
-    for place, loops in zip(places, saved.get("loops", ()), strict=False):
-        if place:
-            place.loops = loops
-    for index in saved.get("unfollowed", ()) if any(places) else ():
-        logger.warning(_NO_PLACE, index)
     # A loader of a script that keeps places, or has made no step, has none until its loop begins.
     unbegun = Place() if any(places) or {*saved.get("steps", ())} == {0} else _UNKNOWN
     for index, loader in enumerate(loaders):
         loader.load_place(places[index] or unbegun if index < len(places) else _UNKNOWN)
-    for loader, is_so in zip(loaders, saved.get("reads_with_grad", ()), strict=False):
-        loader._reads_with_grad = is_so
-    for loader, looks in zip(loaders, saved.get("looks", ()), strict=False):
-        loader._saved_looks = looks
     return any(places)
+
+
+def _place(loader: Epochs, index: int, saved: Mapping[str, Any], folder: Path) -> Place:
+    kept = saved["places"][index]
+    place = Place(kept["epoch"], Mark(kept["batches"] // _workers()), kept["order"])
+    place.stages, place.total = kept.get("stages", ()), kept.get("total", 0)
+    place.loops = saved["loops"][index] if "loops" in saved else ()
+    # An earlier release wrote such a note once a `break` had proved to end the checkpoint's epoch.
+    if (note := folder / f"ringsum.ended-{index}").exists() and note.read_text() == saved.get(
+        "token"
+    ):
+        place.epoch, place.mark = (
+            place.epoch + 1,
+            Mark(between=marks.own(saved["marks"][index]).now),
+        )
+    elif "marks" in saved:
+        size = saved["batch_sizes"][index]
+        place.mark = loader.passes.take_up(saved["marks"][index], size, GradientState().num_steps)
+    return place
 
 
 def _upgraded(state: Mapping[str, Any], old: OldPlace) -> Place:

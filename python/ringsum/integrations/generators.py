@@ -1,14 +1,10 @@
 """Saves and restores what a loader's order is drawn from: generators, and its samplers' counts."""
 
-import dis
-import inspect
 import json
 import random
+import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
-from itertools import chain
-from types import CodeType
 from typing import Any
 
 import numpy as np
@@ -51,11 +47,6 @@ class Generators:
         """Without the counts."""
         return {name: each for name, each in self.state().items() if isinstance(each, str)}
 
-    def numbers(self) -> State:
-        """The counts, and the flags by which a sampler may remember that it was loaded."""
-        held = ((name, attributes[key]) for name, attributes, key in self._held((int, bool)))
-        return {name: each for name, each in held if isinstance(each, int)}
-
     def everything(self) -> State:
         return self._own() | _global_state()
 
@@ -68,6 +59,10 @@ class Generators:
                 attributes[key] = state[name]
             elif name in state:
                 _set(attributes[key], state[name])
+        for name in state:  # An earlier release also kept generators that are a module's variables.
+            module, _, key = name.partition(" ")[0].rpartition(".")
+            if _has_state(generator := getattr(sys.modules.get(module), key, None)):
+                _set(generator, state[name])
 
     def seed(self, seed: int) -> None:
         """As ringsum did for each pass before lockstep."""
@@ -99,36 +94,15 @@ class Generators:
     def _own(self) -> State:
         return {name: _get(attributes[key]) for name, attributes, key in self._held()}
 
-    def _held(self, counts: tuple[type, ...] = (int,)) -> Iterator[tuple[str, dict[str, Any], str]]:
+    def _held(self) -> Iterator[tuple[str, dict[str, Any], str]]:
         kinds: list[str] = []
         for part in parts_of(self._loader):
             kinds.append(kind := type(part).__name__)
             for key, each in [*(attributes := getattr(part, "__dict__", {})).items()]:
-                is_count = type(each) in counts and not isinstance(part, DataLoader)
+                is_count = type(each) is int and not isinstance(part, DataLoader)
                 if is_count or _has_state(each):
                     library = type(each).__module__.partition(".")[0]
                     yield f"{kind} {kinds.count(kind)} {key} {library}", attributes, key
-            for variables, key in _named_generators(type(part)):
-                library = type(variables[key]).__module__.partition(".")[0]
-                yield f"{variables['__name__']}.{key} {library}", variables, key
-
-
-def _named_generators(kind: type) -> Iterator[tuple[dict[str, Any], str]]:
-    """The generators among a module's variables that the methods of a sampler or stream name."""
-    for owner in kind.__mro__:
-        for method in filter(inspect.isfunction, vars(owner).values()):
-            for key in _names_in(method.__code__):
-                each = method.__globals__.get(key)
-                if _has_state(each) and each is not torch.default_generator:
-                    yield method.__globals__, key
-
-
-@cache
-def _names_in(code: CodeType) -> list[str]:
-    """The global variables that it reads."""
-    names = [each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL"]
-    inner = (each for each in code.co_consts if isinstance(each, CodeType))
-    return [*dict.fromkeys(chain(names, *map(_names_in, inner)))]
 
 
 def _has_state(value: object) -> bool:

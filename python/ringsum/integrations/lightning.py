@@ -13,6 +13,7 @@ from ringsum.integrations.hooks import KEY
 from ringsum.integrations.lightning_place import Place
 from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import Strategy, pl
+from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 
 
 class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
@@ -20,9 +21,12 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     Args:
         lengths: The training samples' frames, to give every worker about as many in a step.
-        resume_in_epoch: Whether a resume from inside an epoch leaves out the batches that it has
-            had. By default it does if the checkpoint shows that the order is the same again. With
-            False it reads them again, as DDP does, and lacks the epoch's last ones.
+        resume_in_epoch: With True, a resume from inside an epoch leaves out the batches that it has
+            had. With False, the resume is Lightning's own, for a script that keeps its own place.
+            A fit that saves inside epochs must give it if the sampler or stream is the script's.
+        tell_epoch: Whether ringsum calls `set_epoch` on a stream or batch sampler, which Lightning
+            does not. It must be given if that has such a method.
+        on_other_order: With "go on", a place in the data that is not exact is only warned of.
         settings: Keywords for DistributedDataParallel, or for `ringsum.torch.HookState`.
     """
 
@@ -31,10 +35,13 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         *,
         lengths: Sequence[float] | None = None,
         resume_in_epoch: bool | None = None,
+        tell_epoch: bool | None = None,
+        on_other_order: OnOtherOrder = "refuse",
         **settings: Any,
     ) -> None:
         super().__init__(**settings)
-        self._lengths, self._resumes_in_epoch = lengths, resume_in_epoch
+        self._lengths = lengths
+        self._choices = resume_in_epoch, tell_epoch, OtherOrders(on_other_order, "RingsumStrategy")
         self._place: Place | None = None
         self._sums = self._most_sums = 0
         """Of this batch so far, and of any batch. A GAN makes one for each optimizer."""
@@ -42,7 +49,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
     def setup_environment(self) -> None:
         super().setup_environment()
         if (trainer := self.lightning_module.trainer).state.fn == "fit":
-            self._place = Place(trainer, self._resumes_in_epoch)
+            self._place = Place(trainer, *self._choices)
             vars(trainer.fit_loop)["run"] = self._fit
 
     def setup(self, trainer: pl.Trainer) -> None:
@@ -99,6 +106,8 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             if self._place is not None and "loops" in checkpoint:
                 checkpoint[KEY] |= self._place.state_dict(checkpoint["loops"]["fit_loop"])
         self.save_whole(write, filepath)
+        if self._place is not None and KEY in checkpoint:
+            self._place.check_save(checkpoint["loops"]["fit_loop"])
 
     def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
         super().load_model_state_dict(checkpoint, strict)

@@ -1,10 +1,9 @@
 """A worker's place in a pass over its loader, as a framework's checkpoint keeps it."""
 
-import logging
 import sys
 import zlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from typing import Any
 
 import numpy as np
@@ -13,8 +12,6 @@ import torch.distributed as dist
 from torch.utils._pytree import tree_map_only
 
 from ringsum.integrations.generators import State
-
-logger = logging.getLogger("ringsum")
 
 _SAMPLED = 64
 """About so many values of a tensor, or items of a list, go into a digest."""
@@ -37,12 +34,9 @@ class Mark:
     seed: int | None = None
     """By which a release from before lockstep drew the order."""
     early: State = field(default_factory=dict)
-    """The generators as Accelerate prepared a stateful loader, if that began the pass."""
-    fresh: State = field(default_factory=dict)
-    """The loader's counts and flags as the run's first launch made it."""
     told: int | None = None
-    script_tells: bool = False
-    """What `set_epoch` was last given, and whether anyone but ringsum calls that."""
+    """Only in an earlier release's: the generators as Accelerate began a stateful loader's first
+    pass, and the number that the script had given to `set_epoch`."""
 
     def moved_to(self, batches: int) -> "Mark":
         """Another place in the same order."""
@@ -59,18 +53,12 @@ def gathered(marks: Sequence[Mark]) -> list[Any]:
 
 
 def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
-    """This worker's, out of one loader's."""
-    marks, workers = [Mark(**each) for each in saved], dist.get_world_size()
-    if len(marks) == workers:
+    """This worker's, out of one loader's. On other workers it still has the old ones' count."""
+    names = {each.name for each in fields(Mark)}
+    marks = [Mark(**{name: each[name] for name in names & each.keys()}) for each in saved]
+    if len(marks) == dist.get_world_size():
         return marks[dist.get_rank()]
-    first, batches = marks[0], marks[0].batches * len(marks) // workers
-    if first.batches and dist.get_rank() == 0:
-        logger.warning(
-            "the checkpoint is from inside an epoch of %d workers. On %d, the rest of that epoch "
-            "may repeat some samples and lack others",
-            len(marks),
-            workers,
-        )
+    first = marks[0]
 
     def shared(name: str) -> State:
         """Rank 0 may read for all. Another worker must not take on what was rank 0's alone."""
@@ -78,8 +66,8 @@ def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
         return {k: v for k, v in states[0].items() if all(each.get(k) == v for each in states)}
 
     between = None if first.between is None else shared("between")
-    states: Any = {name: shared(name) for name in ("opening", "first", "early", "fresh")}
-    return replace(first.moved_to(batches), between=between, **states)
+    states: Any = {name: shared(name) for name in ("opening", "first", "early")}
+    return replace(first.moved_to(first.batches), between=between, **states)
 
 
 def digest(item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5) -> int:

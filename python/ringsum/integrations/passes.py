@@ -1,14 +1,16 @@
 """Follows the passes over a framework's training loader, and goes on with one from a `Mark`.
 
 A resume draws the pass's order again, from the generators as they were, and leaves out what has
-counted. It compares that with the mark's digests. journal/a-place-in-an-epoch.md has the options.
+counted. It compares that with the mark's digests, and refuses another order.
+journal/a-place-in-an-epoch.md and journal/the-frameworks-resume-is-its-own.md have the options.
 """
 
+import copy
 import logging
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from itertools import islice
 from typing import Any
@@ -16,6 +18,7 @@ from typing import Any
 import torch.distributed as dist
 from torch.utils.data import DataLoader
 
+from ringsum.integrations import marks
 from ringsum.integrations.generators import (
     Generators,
     State,
@@ -25,16 +28,20 @@ from ringsum.integrations.generators import (
 )
 from ringsum.integrations.marks import Mark, digest
 from ringsum.integrations.proxy import Proxy
-from ringsum.torch.data.samplers import is_stream, order_of, seeded_part
+from ringsum.torch.data.other_orders import OtherOrders
+from ringsum.torch.data.samplers import is_stream
 
 logger = logging.getLogger("ringsum")
 
 _END = object()
-_ANOTHER_ORDER = (
-    "w%d: the loader gives other batches than it had given in the checkpoint's epoch. Unless it "
-    "keeps its own place, the rest of that epoch may repeat some samples and lack others. Have its "
-    "order depend on set_epoch() alone"
+_TRIED_BATCHES = 16
+_REMEDY = (
+    "Have the loader's order depend only on set_epoch(), the global generators, and generators "
+    "that are attributes of its sampler or stream"
 )
+_LIBRARIES = "torch", "accelerate", "lightning", "pytorch_lightning", "lightning_fabric", "ringsum"
+_PLAIN = {"BatchSampler", "BatchSamplerShard", "DistributedSampler", "SequentialSampler"}
+_PLAIN |= {"RandomSampler", "SeedableRandomSampler"}
 
 
 class Passes:
@@ -44,43 +51,81 @@ class Passes:
         unit: How many of the loader's batches the framework makes into one.
     """
 
-    def __init__(self, loader: Any, unit: int = 1) -> None:
-        self.loader, self.generators = loader, Generators(loader)
+    def __init__(self, loader: Any, others: OtherOrders, unit: int = 1) -> None:
+        self.loader, self.others, self.generators = loader, others, Generators(loader)
         self.is_indexed = not is_stream(loader) and type(loader).__iter__ is DataLoader.__iter__
         """A batch can be left out without being loaded."""
         self.unit = unit if self.is_indexed else 1
-        self._is_resumed = False
-        self._told = 0
-        self.early: State = {}
-        """As a `Mark`'s."""
+        self._is_resumed = self._is_checked = False
 
-    def tell_epoch(self, epoch: int) -> None:
-        """For a sampler or stream that the framework does not tell, unless the script does.
+    @property
+    def has_stock_order(self) -> bool:
+        """Whether its samplers are all a library's, so that the script has no place of its own."""
+        libraries = (type(each).__module__.partition(".")[0] for each in self._samplers())
+        return self.is_indexed and all(each in _LIBRARIES for each in libraries)
 
-        A resume puts back the number of the checkpoint's epoch, which may be the one before.
+    @property
+    def batch_size(self) -> int | None:
+        sizes = (getattr(each, "batch_size", None) for each in parts_of(self.loader))
+        return next((each for each in sizes if type(each) is int), None)
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether the samples' order is the same for any workers and any batch size."""
+        samplers = self._samplers()
+        is_split = any(getattr(each, "split_batches", False) for each in samplers)
+        kinds = {type(each).__name__ for each in samplers}
+        return self.has_stock_order and kinds <= _PLAIN and not is_split
+
+    def check_order(self) -> None:
+        """Refuses, before any fault, a sampler whose order a resume could not draw again.
+
+        It tries a copy of the sampler. A stream is not tried, since that would read its data.
         """
-        part = seeded_part(self.loader)
-        if hasattr(part, "set_epoch") and order_of(part) in (None, self._told, epoch - 1):
-            part.set_epoch(epoch)
-            self._told = epoch
+        if self._is_checked or self.others.goes_on or self.has_stock_order or not self.is_indexed:
+            return
+        orders, dataset = [], self.loader.dataset
+        with keeping_globals({}), suppress(Exception):  # It has never promised to bear a copy.
+            sampler = copy.deepcopy(self.loader._index_sampler, {id(dataset): dataset})
+            before = (generators := Generators(sampler)).everything()
+            for _ in range(2):
+                generators.restore(before)
+                _forget_a_loaded_place(sampler)
+                orders.append([*map(digest, islice(sampler, _TRIED_BATCHES))])
+        if len(orders) == 2 and orders[0] != orders[1]:
+            cause = "the sampler's order depends on something that no checkpoint has"
+            self.others.meet(f"w{dist.get_rank()}: {cause}", _REMEDY)
+        self._is_checked = True
 
-    def open(
-        self,
-        begin: Callable[[], Iterator[Any]],
-        mark: Mark | None = None,
-        *,
-        is_optional: bool = False,
-    ) -> "Reading":
-        """`begin` is the framework's `iter()`. If an optional mark does not fit, all start at 0."""
+    def take_up(
+        self, saved: Sequence[Mapping[str, Any]], old_size: int | None, accumulation: int
+    ) -> Mark:
+        """This worker's mark, out of those of workers whose batches had `old_size` samples."""
+        mark, workers, size = marks.own(saved), dist.get_world_size(), self.batch_size
+        old_size, size = (old_size, size) if old_size and size else (1, 1)
+        if not mark.batches or (len(saved), old_size) == (workers, size):
+            return mark
+        samples, step = mark.batches * old_size * len(saved), accumulation * size * workers
+        if not self.is_plain:
+            refuse_another_size(self.others, len(saved))
+        elif samples >= len(self.loader.dataset):
+            return mark.moved_to(len(self.loader) // self.unit + 1)
+        elif samples % step and not dist.get_rank():  # No more than DistributedSampler's padding.
+            logger.warning(
+                "with its new size of a step, this epoch repeats %d samples", samples % step
+            )
+        return mark.moved_to(samples // step * accumulation)
+
+    def open(self, begin: Callable[[], Iterator[Any]], mark: Mark | None = None) -> "Reading":
+        """`begin` is the framework's `iter()`."""
         mark = mark or Mark()
         if self._is_resumed and getattr(self.loader, "persistent_workers", False):
             # The first run's loader had its processes already, and drew no seed for them.
             mark = replace(mark, opening=mark.opening or self.generators.drawn_from())
         self._is_resumed = False
-        for part in parts_of(self.loader) if mark.batches and not is_optional else ():
-            # lhotse's sampler would also leave out what a state that it has loaded says.
-            getattr(part, "allow_iter_to_reset_state", lambda: None)()
-        return Reading(Pass(self, mark, is_optional), begin)
+        if mark.batches:
+            _forget_a_loaded_place(self.loader)
+        return Reading(Pass(self, mark), begin)
 
     def mark_between(self) -> Mark:
         return Mark(between=self.generators.to_keep(self.generators.state()))
@@ -93,12 +138,18 @@ class Passes:
     def can_repeat(self, begin: Callable[[], Iterator[Any]], done: "Pass") -> bool:
         """Whether a resume would find that order on all workers. That pass cannot go on after."""
         before, mark = self.generators.state(), done.mark(done.given if self.is_indexed else 1)
-        trial = Pass(self, replace(mark, opening=done.opening, first=done.first, draws=0), False)
-        trial.is_quiet = True
+        trial = Pass(self, replace(mark, opening=done.opening, first=done.first, draws=0))
+        trial.is_a_trial = True
         with keeping_globals({}):
             next(Reading(trial, begin), None)
         self.generators.restore(before)
-        return not _on_any_worker(trial.differs)
+        answers = [False] * dist.get_world_size()
+        dist.all_gather_object(answers, trial.differs)
+        return not any(answers)
+
+    def _samplers(self) -> list[Any]:
+        dataset = getattr(self.loader, "dataset", None)
+        return [each for each in parts_of(self.loader)[1:] if each is not dataset]
 
 
 class Pass:
@@ -108,13 +159,12 @@ class Pass:
         given: The batches that the framework has had, with those that a resume left out.
     """
 
-    def __init__(self, passes: Passes, start: Mark, is_optional: bool) -> None:
-        self.passes, self.start, self._is_optional = passes, start, is_optional
+    def __init__(self, passes: Passes, start: Mark) -> None:
+        self.passes, self.start = passes, start
         self.given = self.skipped = start.batches
-        self.is_over = self.differs = self.is_quiet = False
+        self.is_over = self.differs = self.is_a_trial = False
         self.opening: State = {}
         self.first: State = {}
-        self.early: State = {}
         self._digests, self._draws = array("L"), 0
 
     def mark(self, batches: int) -> Mark:
@@ -124,7 +174,9 @@ class Pass:
         )
         is_known = 0 < counted <= len(self._digests)  # Not where rank 0 reads for all.
         digests = [self._digests[0], self._digests[counted - 1]] if is_known else []
-        return Mark(batches, None, opening, first, now, self._draws, digests, early=self.early)
+        return Mark(
+            batches, None, opening, first, now, self._draws, digests, early=self.start.early
+        )
 
     def draw(self, begin: Callable[[], Iterator[Any]]) -> Iterator[Any]:
         """From a sampler, or else from the loader itself."""
@@ -137,8 +189,7 @@ class Pass:
             # The loader may yet draw a seed for its processes, which it then did not.
             self.start = replace(self.start, first=self.passes.generators.everything())
         items = self._noted(items)
-        # All vote on an optional mark, even a worker that has nothing to leave out.
-        return self._rest(items) if self.skipped or self._is_optional else items
+        return self._rest(items) if self.skipped else items
 
     def _noted(self, items: Iterator[Any]) -> Iterator[Any]:
         generators, latest = self.passes.generators, 0
@@ -158,16 +209,12 @@ class Pass:
     def _rest(self, items: Iterator[Any]) -> Iterator[Any]:
         unit, expected = self.passes.unit, [*self.start.digests]
         head = [*islice(items, unit)]
-        self.differs = bool(expected) and [*self._digests[:1]] != expected[:1]
-        # A digest of 0 has seen nothing of its batch, and so shows nothing.
-        self.differs |= self._is_optional and expected[:1] == [0]
-        if self._is_optional and _on_any_worker(self.differs):
-            self.given = self.skipped = 0
-        elif self.skipped:
-            deque(islice(items, (self.skipped - 1) * unit), maxlen=0)
-            self.differs |= bool(expected) and [*self._digests[-1:]] != expected[1:]
-        if self.differs and not self.is_quiet:
-            logger.warning(_ANOTHER_ORDER, dist.get_rank())
+        first = [*self._digests[:1]]
+        deque(islice(items, (self.skipped - 1) * unit), maxlen=0)
+        self.differs = bool(expected) and [*first, *self._digests[-1:]] != expected
+        if self.differs and not self.is_a_trial:
+            cause = "the loader gives other batches than it had given in the checkpoint's epoch"
+            self.passes.others.meet(f"w{dist.get_rank()}: {cause}", _REMEDY)
         yield from head
         yield from items
 
@@ -212,9 +259,6 @@ class Reading:
             loader.load_state_dict({})
             record.passes.generators.restore(record.start.early)
             loader.state_dict()
-            record.early = record.start.early
-        elif getattr(loader, "_initial_iter_for_state_dict", False):
-            record.early = record.passes.early
 
     def _go_to_the_mark(self) -> None:
         record = self.record
@@ -256,7 +300,15 @@ def _tapped(record: Pass) -> Iterator[None]:
         put(usual)
 
 
-def _on_any_worker(is_so: bool) -> bool:
-    answers = [is_so] * dist.get_world_size()
-    dist.all_gather_object(answers, is_so)
-    return any(answers)
+def refuse_another_size(others: OtherOrders, old_workers: int) -> None:
+    others.meet(
+        f"the checkpoint is from inside an epoch of {old_workers} workers, and this launch has "
+        f"{dist.get_world_size()} or another batch size, for which the loader has another order",
+        "End that epoch with the same number of workers and the same batch size",
+    )
+
+
+def _forget_a_loaded_place(loader: Any) -> None:
+    """lhotse's sampler would also leave out what a state that it has loaded says."""
+    for part in parts_of(loader):
+        getattr(part, "allow_iter_to_reset_state", lambda: None)()

@@ -21,6 +21,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 from ringsum.integrations import group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, old_place, rebatched
 from ringsum.integrations.hooks import KEY, Hooks
+from ringsum.torch.data.other_orders import OtherOrders
 
 logger = logging.getLogger("ringsum")
 
@@ -107,7 +108,8 @@ class Brain(sb.Brain):
         )
         saved, self._recovered = self._recovered, {}
         self.ringsum.load_state_dict(saved)
-        if old_place(saved) and not saved["end_of_epoch"]:
+        # SpeechBrain's own resume goes by a count of batches too, whatever their order.
+        if old_place(saved, OtherOrders("go on", "the Brain")) and not saved["end_of_epoch"]:
             self._resume_old(loader)
         yield from epochs
 

@@ -3,9 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 import transformers
 from transformers.trainer_utils import has_length
@@ -16,34 +14,35 @@ from ringsum.integrations.epochs import passes_of
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass
 from ringsum.integrations.proxy import Proxy
+from ringsum.integrations.telling import Teller
+from ringsum.torch.data.other_orders import OtherOrders
 
 
 class _Followed:
     """A loader that `get_train_dataloader` has made."""
 
-    def __init__(self, loader: Any) -> None:
-        self.loader, self.passes = loader, passes_of(loader)
+    def __init__(self, loader: Any, others: OtherOrders, tell_epoch: bool | None) -> None:
+        self.loader, self.passes = loader, passes_of(loader, others)
+        is_told = hasattr(loader, "set_epoch")
+        self._teller = None if is_told else Teller(loader, tell_epoch, "the Trainer", ())
         self.epoch = self.epochs_before = 0
         """Trainer counts a stream's passes from 0 again when it resumes."""
         self.untold: int | None = None
         """An epoch that began under a Trainer which told no sampler."""
         self.mark: Mark | None = None
         self.latest: Pass | None = None
-        self.is_empty = False
 
     def set_epoch(self, epoch: int) -> None:
         self.epoch = self.epochs_before + epoch
-        if hasattr(self.loader, "set_epoch"):
+        if self._teller is None:
             self.loader.set_epoch(self.epoch)
         elif self.epoch != self.untold:
-            self.passes.tell_epoch(self.epoch)
+            self._teller.tell(self.epoch)
 
     def begin(self) -> Any:
         return iter(self.loader)
 
     def read(self) -> Iterator[Any]:
-        if self.is_empty:
-            return iter(())
         reading = self.passes.open(self.begin, self.mark)
         self.mark, self.latest = None, reading.record
         return reading
@@ -52,87 +51,81 @@ class _Followed:
 class Place(transformers.TrainerCallback):
     """For one call of `train()`. It comes before the script's callbacks."""
 
-    def __init__(self, trainer: transformers.Trainer, saved: Mapping[str, Any]) -> None:
+    def __init__(
+        self,
+        trainer: transformers.Trainer,
+        saved: Mapping[str, Any],
+        others: OtherOrders,
+        tell_epoch: bool | None,
+    ) -> None:
         self._trainer, self.saved = trainer, saved
-        self._epoch_steps = self._shortfall = 0
-        """Trainer takes all epochs to be as long as the first. They have had so many steps less."""
-        self._data = _Followed([])
+        self._others, self._tell_epoch = others, tell_epoch
+        self._data, self._epoch_steps = _Followed([], others, tell_epoch), 0
         self._training: Pass | None = None
         self._loaded: tuple[int, Mark] | None = None
-        self._folder = ""
-        self._has_generators = False
 
     @contextmanager
     def following(self) -> Iterator[None]:
-        """Release 4 of Trainer has no method for leaving batches out, but calls a function."""
-        trainer, module = self._trainer, transformers.trainer
-        make, skip = trainer.get_train_dataloader, module.skip_first_batches
-
-        def load_generators(folder: str, usual: Any = trainer._load_rng_state) -> None:
-            if not self._has_generators:
-                usual(folder)
+        """A script's subclass may have its own `get_train_dataloader`, so the object gets ours."""
+        trainer, make = self._trainer, self._trainer.get_train_dataloader
+        own = vars(trainer).get("get_train_dataloader")
 
         def followed() -> Proxy:
-            data = _Followed(make())
-            if has_length(data.loader) and not self._epoch_steps:
-                accumulation = trainer.args.gradient_accumulation_steps
-                self._epoch_steps = math.ceil(len(data.loader) / accumulation)
+            data = _Followed(make(), self._others, self._tell_epoch)
             return Proxy(data.loader, data.read, set_epoch=data.set_epoch, _followed=data)
 
-        def resumed(loader: Any, batches: int) -> Any:
-            if getattr(loader, "_followed", None) is not self._data:
-                return skip(loader, batches)
-            # Trainer loads them after it has read a step's batches, and so repeats those draws.
-            self.load_generators()
-            self._resume(batches)
-            return loader
-
-        def load_state(usual: Any = trainer._load_callback_state) -> None:
-            usual()
-            self._count_whole_epochs()
-
-        with (
-            patch.object(trainer, "_load_callback_state", load_state),
-            patch.object(trainer, "get_train_dataloader", followed),
-            patch.object(trainer, "_load_rng_state", load_generators),
-            patch.object(module, "skip_first_batches", resumed),
-        ):
+        vars(trainer)["get_train_dataloader"] = followed
+        try:
             yield
+        finally:
+            del vars(trainer)["get_train_dataloader"]
+            vars(trainer).update({"get_train_dataloader": own} if own else {})
 
-    def load(self, folder: str) -> None:
-        self._folder, args, saved = folder, self._trainer.args, self.saved
-        if old := old_place(saved, args.gradient_accumulation_steps):
+    def begin(self, loader: Any, epoch_steps: int) -> None:
+        """Trainer has made its loader, and takes every epoch to have so many steps."""
+        args = self._trainer.args
+        self._data, self._training, self._epoch_steps = loader._followed, None, epoch_steps
+        by_evaluations = args.save_strategy == "best" and args.eval_strategy == "steps"
+        if (args.save_strategy == "steps" or by_evaluations) and not args.ignore_data_skip:
+            self._data.passes.check_order()
+
+    def load(self) -> None:
+        """Trainer has loaded its state, and next works out its epoch and batch from its step."""
+        args, state, saved = self._trainer.args, self._trainer.state, self.saved
+        accumulation, epochs = args.gradient_accumulation_steps, state.epoch or 0
+        epoch = max(0, math.ceil(epochs) - 1)
+        if old := old_place(saved, self._others, accumulation):
             self._loaded = old.epoch, Mark(old.batches, seed=old.seed)
-        elif (path := Path(folder, "trainer_state.json")).exists():
-            state = transformers.TrainerState.load_from_json(str(path))
-            epoch = max(0, math.ceil(state.epoch or 0) - 1)
-            batches = ((state.epoch or 0) - epoch) * self._nominal_batches(state)
-            mark = marks.own(saved["marks"][0]) if "marks" in saved else Mark(round(batches))
-            self._data.untold = None if "marks" in saved else epoch
-            if mark.between is not None:
-                self._data.passes.resume_between(mark.between)
-            self._loaded = epoch + (mark.between is not None), mark
+        elif "marks" not in saved:
+            self._loaded = epoch, Mark(round((epochs - epoch) * self._nominal_batches(state)))
+            self._data.untold = epoch
+        elif not args.ignore_data_skip:
+            size = saved.get("batch_size")
+            mark = self._data.passes.take_up(saved["marks"][0], size, accumulation)
+            self._loaded = epoch if mark.between is None else math.ceil(epochs), mark
+            if has_length(self._data.loader):
+                self._lead_to(self._loaded[0] * self._epoch_steps + mark.batches // accumulation)
 
-    def load_generators(self) -> None:
-        """Earlier than Trainer would, which then does not."""
-        self._trainer._load_rng_state(self._folder)
-        self._has_generators = True
-
-    def precedes_the_epochs_end(self) -> bool:
-        """An epoch has had its last step, so a resume from here begins the next."""
-        return self._training is not None and self._is_last()
-
-    def give_no_batches(self) -> None:
-        self._data.is_empty = True
+    def resume(self, loader: Any, batches: int) -> bool:
+        """Trainer would leave out so many. Returns False if that is not its training loader."""
+        if getattr(loader, "_followed", None) is not (data := self._data):
+            return False
+        epoch, mark = self._loaded or (0, Mark(batches))
+        if not has_length(data.loader):  # Trainer's count holds only in a stream's first pass.
+            data.mark, data.epochs_before = mark, epoch
+            data.set_epoch(0)
+        else:
+            data.mark = mark if mark.batches == batches else mark.moved_to(batches)
+        return True
 
     def state_dict(self) -> dict[str, Any]:
         """All call it."""
-        training = self._training
+        training, passes = self._training, self._data.passes
         if training is None or self._is_last():
-            mark = self._data.passes.mark_between()
+            mark = passes.mark_between()
         else:
             mark = training.mark(training.given)
-        return {"marks": marks.gathered([mark]), "shortfall": {self._epoch_steps: self._shortfall}}
+        return {"marks": marks.gathered([mark]), "batch_size": passes.batch_size}
 
     def can_resume(self) -> bool:
         """Whether a resume from here would get the batches that are due. It ends the pass."""
@@ -141,8 +134,9 @@ class Place(transformers.TrainerCallback):
         skips = not self._trainer.args.ignore_data_skip
         return skips and self._data.passes.can_repeat(self._data.begin, self._training)
 
-    def on_train_begin(self, *_: Any, train_dataloader: Any, **__: Any) -> None:
-        self._data, self._training = train_dataloader._followed, None
+    def on_train_begin(self, *_: Any, **__: Any) -> None:
+        if self._loaded and (between := self._loaded[1].between) is not None:
+            self._data.passes.resume_between(between)
 
     def on_step_begin(self, *_: Any, **__: Any) -> None:
         self._training = self._training or self._data.latest
@@ -152,34 +146,28 @@ class Place(transformers.TrainerCallback):
             state.epoch = self._data.epoch + self._training.given / self._nominal_batches(state)
 
     def on_epoch_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-        self._training = self._data.latest = None
-        if not control.should_training_stop:
-            self._shortfall = max(0, (self._data.epoch + 1) * self._epoch_steps - state.global_step)
+        if not (control.should_training_stop and has_length(self._data.loader)):
+            self._training = self._data.latest = None
 
     def _is_last(self) -> bool:
         return bool(has_length(self._data.loader) and (self._trainer.state.epoch or 0) % 1 == 0)
 
-    def _count_whole_epochs(self) -> None:
-        """For those few lines in which Trainer works out its epoch and batch from its step."""
+    def _lead_to(self, step: int) -> None:
+        """Shows Trainer that step for the few lines in which it works out its epoch and batch.
+
+        It differs from the true one if epochs have differed in length, or the workers in number.
+        """
         state = self._trainer.state
-        self._shortfall = self.saved.get("shortfall", {}).get(self._epoch_steps, 0)
+        # An earlier release kept the difference, since its marks do not always give it.
+        shift = self.saved.get("shortfall", {}).get(self._epoch_steps, step - state.global_step)
 
         def end(*arguments: Any) -> None:
             del state.init_training_references
-            state.global_step -= self._shortfall
+            state.global_step -= shift
             state.init_training_references(*arguments)
 
-        state.global_step += self._shortfall
+        state.global_step += shift
         state.init_training_references = end
-
-    def _resume(self, batches: int) -> None:
-        """Trainer would leave out so many. For a stream, that holds only in the first pass."""
-        data, (epoch, mark) = self._data, self._loaded or (0, Mark(batches))
-        if not has_length(data.loader):
-            data.mark, data.epochs_before = mark, epoch
-            data.set_epoch(0)
-        else:
-            data.mark = mark if mark.batches == batches else mark.moved_to(batches)
 
     def _nominal_batches(self, state: Any) -> int:
         """Trainer takes that for the length of a stream."""

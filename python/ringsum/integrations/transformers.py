@@ -4,15 +4,15 @@ import logging
 import math
 import os
 import re
-from collections.abc import Mapping, Sequence
-from contextlib import nullcontext
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NoReturn
 
 import torch
 import torch.distributed as dist
 import transformers
-from accelerate.data_loader import SeedableRandomSampler
+from accelerate.data_loader import SeedableRandomSampler, skip_first_batches
 from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 from transformers.trainer_pt_utils import LengthGroupedSampler
 from transformers.trainer_utils import get_last_checkpoint, has_length
@@ -24,8 +24,8 @@ from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatc
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
 from ringsum.integrations.signals import outlasting_sigterm
-from ringsum.integrations.trainer_ends import OWED, evaluating_first, is_owed
 from ringsum.integrations.trainer_place import Place
+from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
 
@@ -44,7 +44,7 @@ if group.is_due_at_import():
 
 
 class Trainer(transformers.Trainer):
-    """As Hugging Face's, with two more keywords.
+    """As Hugging Face's, with four more keywords.
 
     Trainer has no public way to write a checkpoint elsewhere first, so this overrides some private
     methods, and the package's extra has an upper bound.
@@ -52,6 +52,9 @@ class Trainer(transformers.Trainer):
     Args:
         ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
         lengths: The training samples' frames, to give every worker about as many in a step.
+        tell_epoch: Whether ringsum calls `set_epoch` on the sampler or stream of a training loader
+            that Accelerate has not prepared. It must be given if that has such a method.
+        on_other_order: With "go on", a place in the data that is not exact is only warned of.
     """
 
     _draft: str | None = None
@@ -59,15 +62,20 @@ class Trainer(transformers.Trainer):
     _place: Place | None = None
     _saved_step: int | None = None
     """Of the last checkpoint that Trainer itself has asked for."""
+    _generators_folder: Any = None
+    """The checkpoint whose generators this call of `train()` has yet to load."""
 
     def __init__(
         self,
         *args: Any,
         ringsum: Mapping[str, Any] | None = None,
         lengths: Sequence[float] | None = None,
+        tell_epoch: bool | None = None,
+        on_other_order: OnOtherOrder = "refuse",
         **kwargs: Any,
     ) -> None:
         self.ringsum, self._lengths = Hooks(ringsum), lengths
+        self._ordering = OtherOrders(on_other_order, "the Trainer"), tell_epoch
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
 
@@ -99,12 +107,13 @@ class Trainer(transformers.Trainer):
             folder = get_last_checkpoint(self.args.output_dir)
         has_ours = folder and Path(folder, FILE).exists()
         saved = torch.load(Path(folder, FILE), weights_only=True) if has_ours else {}
-        self._place = place = Place(self, saved)
+        self._place = place = Place(self, saved, *self._ordering)
+        self._generators_folder = folder
         self.callback_handler.callbacks[:0] = place, (events := _Events(self, folder, place))
         try:
             with (
                 place.following(),
-                evaluating_first(self, place, *args) if saved.get(OWED) else nullcontext(),
+                self._skipping_by_a_method(),
                 pausing_on_sigterm(self) as self._pausing,
             ):
                 return super().train(resume_from_checkpoint, *args, **kwargs)
@@ -112,6 +121,22 @@ class Trainer(transformers.Trainer):
             self.remove_callback(events)
             self.remove_callback(place)
             self._place = self._pausing = self._saved_step = None
+
+    def set_initial_training_values(
+        self, args: Any, dataloader: Any, *rest: Any, **more: Any
+    ) -> Any:
+        values = super().set_initial_training_values(args, dataloader, *rest, **more)
+        if self._place:
+            self._place.begin(dataloader, epoch_steps=values[1])
+        return values
+
+    def get_resumed_dataloader(self, dataloader: Any, num_batches: int) -> Any:
+        if not (self._place and self._place.resume(dataloader, num_batches)):
+            return skip_first_batches(dataloader, num_batches)
+        # Trainer loads them after it has read a step's batches, and so repeats those draws.
+        self._load_rng_state(self._generators_folder)
+        self._generators_folder = None
+        return dataloader
 
     def get_train_dataloader(self) -> Any:
         loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
@@ -153,6 +178,29 @@ class Trainer(transformers.Trainer):
         pauses = [each for each in found if each not in counted and each.resolve() not in kept]
         saves.writer(self.ringsum).remove(others[: max(0, len(counted) - keep)] + pauses)
 
+    @contextmanager
+    def _skipping_by_a_method(self) -> Iterator[None]:
+        """Older releases of Trainer lack that method, and call a function of their module."""
+        names = (
+            {}
+            if hasattr(transformers.Trainer, "get_resumed_dataloader")
+            else vars(transformers.trainer)
+        )
+        names["skip_first_batches"] = self.get_resumed_dataloader
+        try:
+            yield
+        finally:
+            names["skip_first_batches"] = skip_first_batches
+
+    def _load_callback_state(self) -> None:
+        super()._load_callback_state()
+        if self._place:
+            self._place.load()
+
+    def _load_rng_state(self, checkpoint: Any) -> None:
+        if self._generators_folder or not self._place:
+            super()._load_rng_state(checkpoint)
+
     def _maybe_log_save_evaluate(
         self, loss: Any, norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
     ) -> None:
@@ -181,7 +229,6 @@ class Trainer(transformers.Trainer):
         is_pausing = self._pausing is not None and self._pausing.is_agreed
         is_extra = is_pausing and self._saved_step != state.global_step
         place = self._place.state_dict() if self._place else {}
-        place[OWED] = self._place is not None and is_owed(self, self._place)
         with saves.filling(self.ringsum, path) as draft:
             try:
                 self._draft, chosen = draft, state.best_model_checkpoint
@@ -243,7 +290,6 @@ class _Events(transformers.TrainerCallback):
         )
         if self._folder:
             hooks.load_state_dict(self._place.saved)
-            self._place.load(self._folder)
 
     def on_log(self, args: Any, state: Any, *_: Any, logs: Any, **__: Any) -> None:
         """After its last log, Trainer would delete the newest checkpoint file by file."""

@@ -1,5 +1,6 @@
-"""Makes orders-VERSION.tar.xz. Run it with the Python of ringsum at ace43432, or at a7a2fd91.
+"""Makes orders-VERSION.tar.xz. Give it VERSION, and run it with the Python of that release.
 
+0.1.0 is ace43432, and 0.2.0 is a7a2fd91.
 For each loader it has a checkpoint from inside an epoch, and the batches that followed it.
 """
 
@@ -10,8 +11,6 @@ import sys
 import tarfile
 import tempfile
 from pathlib import Path
-
-import ringsum
 
 HERE = Path(__file__).absolute().parent
 CASES = {
@@ -32,10 +31,21 @@ CASES = {
         ("transformers", "stream", {}),
         ("lightning", "plain", {"resume_in_epoch": True}),
     ],
+    "366eaa30": [
+        ("accelerate", "plain", {"has_stages": True}),
+        ("accelerate", "generator", {"breaks": True}),
+        ("accelerate", "module's generator", {}),
+        ("accelerate", "subset", {"is_stateful": True}),
+        ("transformers", "counting", {}),
+        ("transformers", "lhotse", {}),
+        ("lightning", "plain", {"stops": True}),
+        ("lightning", "subset", {}),
+        ("lightning", "stream", {}),
+    ],
 }
 
-with tarfile.open(HERE / f"orders-{ringsum.__version__}.tar.xz", "w:xz") as archive:
-    for framework, data, more in CASES[ringsum.__version__]:
+with tarfile.open(HERE / f"orders-{sys.argv[1]}.tar.xz", "w:xz") as archive:
+    for framework, data, more in CASES[sys.argv[1]]:
         with tempfile.TemporaryDirectory() as folder:
             options = json.dumps({"data": data, "more": more, "width": 1})
             Path(folder, "options.json").write_text(options)

@@ -9,6 +9,7 @@ from ringsum.integrations.accelerate import Accelerator
 from torch.utils.data import DataLoader, WeightedRandomSampler
 
 CASE, COUNT = sys.argv[1], 12
+SAVING = {}
 
 
 def one_loop(loader, other, model):
@@ -17,7 +18,13 @@ def one_loop(loader, other, model):
 
 def two_stages(loader, other, model, totals=(1, 2)):
     for stage, total in enumerate(totals):
-        yield from (batch + 100 * stage for _ in loader.epochs(total) for batch in loader)
+        yield from (
+            batch + 100 * stage for _ in loader.epochs(total, f"{stage}") for batch in loader
+        )
+
+
+def two_unnamed_stages(*prepared):
+    return chain(one_loop(*prepared), one_loop(*prepared))
 
 
 def two_like_stages(*prepared):
@@ -26,14 +33,16 @@ def two_like_stages(*prepared):
 
 def two_stages_that_the_script_counts(loader, other, model):
     for total in (1, 2)[model.step > 3 :]:
-        yield from (batch + 100 * total for _ in loader.epochs(total) for batch in loader)
+        yield from (
+            batch + 100 * total for _ in loader.epochs(total, f"{total}") for batch in loader
+        )
 
 
 def a_stage_that_is_lengthened_to_the_firsts(loader, other, model):
     is_resumed = model.step > 6
     if not is_resumed:
         yield from one_loop(loader, other, model)
-    for _ in islice(loader.epochs(2 if is_resumed else 1), 1):
+    for _ in islice(loader.epochs(2 if is_resumed else 1, "last"), 1):
         yield from loader
 
 
@@ -49,6 +58,26 @@ def a_zipped_loader(loader, other, model):
 
 def a_prefetcher(loader, other, model):
     return (batch for _ in loader.epochs(2) for batch, _ in pairwise(chain(loader, [None])))
+
+
+def a_prefetcher_that_says_what_it_holds(loader, other, model):
+    for _ in loader.epochs(2):
+        for batch, following in pairwise(chain(loader, [None])):
+            SAVING["held"] = int(following is not None)
+            yield batch
+
+
+def a_batch_that_is_left_out(loader, other, model):
+    for batch in one_loop(loader, other, model):
+        torch.distributed.broadcast(first := batch[0].clone(), 0)
+        if model.step == 0 or first % 2:
+            yield batch
+
+
+def a_look_before_the_training(loader, other, model):
+    for _ in loader.epochs(2):
+        next(iter(loader))
+        yield from loader
 
 
 def new_loader():
@@ -74,7 +103,7 @@ def train(first=0):
         accelerator.backward(model(batch[:, None].float()).mean())
         optimizer.step()
         if not first or len(seen) == 1:  # The next resume is then from a resumed run's.
-            accelerator.save_state(f"step-{first + len(seen)}")
+            accelerator.save_state(f"step-{first + len(seen)}", **SAVING)
     accelerator.free_memory()
     return seen
 

@@ -1,19 +1,27 @@
-"""Resumes a fit from each of its checkpoints, with new objects, and expects the same batches."""
+"""Resumes a fit from each of its checkpoints, with new objects, and expects the same batches.
+
+Where a case has events, such as validations, it expects those of DDP's resume from that checkpoint.
+"""
 
 import random
 import sys
 from pathlib import Path
 
 import lightning
+import pytest
 import torch
 import trial
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from ringsum.integrations.lightning import RingsumStrategy
+from ringsum.torch import Unsupported
 from torch.utils import data
 
 COUNT = 16
 BY_STEPS = {"every_n_train_steps": 3}
 AT_VALIDATIONS = {"save_on_train_epoch_end": False}
+TOLD = {"tell_epoch": True}
+PLACED = {"tell_epoch": False, "resume_in_epoch": True}
+LEFT_ALONE = {"tell_epoch": False, "resume_in_epoch": False}
 
 
 def shuffled(seed, batches=4):
@@ -22,11 +30,12 @@ def shuffled(seed, batches=4):
 
 
 class Script(lightning.LightningModule):
-    saving, settings, bits = BY_STEPS, (), 32
+    saving, settings, bits, choices = BY_STEPS, (), 32, PLACED
 
     def __init__(self):
         super().__init__()
         self.layer, self.seen, self.source = torch.nn.Linear(1, 1), [], self.Source()
+        self.events = []
 
     def train_dataloader(self):
         return data.DataLoader(range(99), batch_sampler=self.source)
@@ -46,6 +55,8 @@ class Script(lightning.LightningModule):
 
 
 class SavingItsSource(Script):
+    choices = LEFT_ALONE
+
     def on_save_checkpoint(self, checkpoint):
         checkpoint["source"] = self.source.state_dict()
 
@@ -54,7 +65,7 @@ class SavingItsSource(Script):
 
 
 class ACurriculum(SavingItsSource):
-    saving = AT_VALIDATIONS
+    saving, choices = AT_VALIDATIONS, ()
 
     class Source:
         def __init__(self):
@@ -139,7 +150,7 @@ class ASetEpochOfTwoArguments(Script):
 class ASamplerThatIsLoadedAtItsEnd(SavingItsSource):
     """As lhotse's, it has no length, and its next `iter()` alone heeds a loaded place."""
 
-    saving = AT_VALIDATIONS
+    saving, choices = AT_VALIDATIONS, ()
 
     class Source:
         def __init__(self):
@@ -201,6 +212,8 @@ class EpochsOfUnequalLength(Script):
 
 
 class EpochsOfUnequalLengthThatRingsumTells(EpochsOfUnequalLength):
+    choices = TOLD
+
     def on_train_epoch_start(self):
         pass
 
@@ -222,6 +235,14 @@ class BatchesThatSetEpochLists(Script):
     def on_train_epoch_start(self):
         self.source.set_epoch(epoch=self.current_epoch + 1)
 
+    def on_train_start(self):
+        self.on_train_epoch_start()
+
+
+class ListedBatchesThatAResumeDoesNotTell(BatchesThatSetEpochLists):
+    def on_train_start(self):
+        pass
+
 
 class ReloadedBatchesThatSetEpochLists(BatchesThatSetEpochLists):
     settings = (("reload_dataloaders_every_n_epochs", 1),)
@@ -235,13 +256,23 @@ class ASanityCheckThatCountsSteps(BatchesThatSetEpochLists):
 class APlateauScheduler(BatchesThatSetEpochLists):
     def training_step(self, batch):
         self.log("flat", 1.0)
-        self.seen.append([self.global_step, self.trainer.optimizers[0].param_groups[0]["lr"]])
+        self.note("rate", self.trainer.optimizers[0].param_groups[0]["lr"])
         return super().training_step(batch)
+
+    def on_validation_end(self):
+        self.note("validation")
+
+    def on_train_epoch_end(self):
+        self.note("end")
+
+    def note(self, *event):
+        self.events.append([self.global_step, *event])
 
     def configure_optimizers(self):
         optimizer = super().configure_optimizers()
         scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
-        return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "flat"}
+        plateau = {"scheduler": scheduler, "monitor": "flat", "strict": False}
+        return {"optimizer": optimizer, "lr_scheduler": plateau}
 
 
 class APlateauSchedulerAtAnEpochsEnd(APlateauScheduler):
@@ -252,35 +283,17 @@ class APlateauSchedulerAfterAValidation(APlateauScheduler):
     saving = AT_VALIDATIONS
 
 
-class APlateauSchedulerAfterAnEpochsLastBatch(APlateauScheduler):
-    saving = (("every_n_train_steps", 2),)
-    on_train_epoch_start = lightning.LightningModule.on_train_epoch_start
+class AValidationAfterStepsThatItNeeds(APlateauScheduler):
+    saving, settings = (("every_n_train_steps", 2),), (("val_check_interval", 2),)
+    configure_optimizers = Script.configure_optimizers
 
-
-class AnEpochsOwnEndAfterItsLastBatch(APlateauSchedulerAfterAnEpochsLastBatch):
-    def on_train_epoch_end(self):
-        pass
-
-
-class AValidationAfterStepsThatItNeeds(APlateauSchedulerAfterAnEpochsLastBatch):
     def on_validation_epoch_end(self):
         assert self.seen or self.trainer.sanity_checking
 
 
-class ASaveBeforeAPlateauSchedulersMetric(APlateauScheduler):
-    saving = (("every_n_epochs", 0),)
-
-    def on_train_epoch_end(self):
-        folder = self.trainer.checkpoint_callback.dirpath
-        self.trainer.save_checkpoint(f"{folder}/{self.global_step}.ckpt")
-        self.log("falling", 1 / self.global_step)
-
-    def configure_optimizers(self):
-        return super().configure_optimizers() | {"monitor": "falling"}
-
-
 class AnEarlyStopByTheTrainingsMean(Script):
-    saving, Source = (("every_n_train_steps", 4),), BatchesThatSetEpochLists.Source
+    saving, choices = (("every_n_train_steps", 4),), TOLD
+    Source = BatchesThatSetEpochLists.Source
 
     def configure_callbacks(self):
         return EarlyStopping("mean")
@@ -304,30 +317,41 @@ class AnOrderThatIsFixedBeforeTheFit(BatchesThatSetEpochLists):
 
 
 class AStopInsideAnEpoch(Script):
-    saving, Source = (), BatchesThatSetEpochLists.Source
+    """As under DDP, the stop ends its epoch. The next epoch must then be whole."""
+
+    saving, choices, Source = (), TOLD, BatchesThatSetEpochLists.Source
 
     def on_train_batch_end(self, *_):
         self.trainer.should_stop = self.global_step == self.stop
 
 
-class AStopByMaxSteps(Script):
-    saving, Source = (), BatchesThatSetEpochLists.Source
-
-    def on_train_start(self):
+class AStopByMaxSteps(AStopInsideAnEpoch):
+    def on_train_batch_end(self, *_):
         self.trainer.fit_loop.epoch_loop.max_steps = self.stop
 
 
-class AStopBeforeAnEpochsOwnEnd(AStopInsideAnEpoch):
-    def on_train_epoch_end(self):
-        pass
+class ASamplerThatNobodyIsSaidToTell(BatchesThatSetEpochLists):
+    choices, refusal = (), "tell_epoch=True"
 
 
-def fit(kind, folder, checkpoint=None, stop=-1):
+class APlaceThatNobodyIsSaidToKeep(ASamplerWithACursor):
+    choices, refusal = (), "resume_in_epoch=False"
+
+
+class APlaceThatOnlyTheScriptsOwnSaveNeeds(APlaceThatNobodyIsSaidToKeep):
+    saving = ()
+
+    def on_train_batch_end(self, *_):
+        self.trainer.save_checkpoint("own.ckpt")
+
+
+def fit(kind, folder, checkpoint=None, stop=-1, is_stock=False):
     kind.stop = stop
     savers = [ModelCheckpoint(folder, "{step}", save_top_k=-1, **dict(kind.saving))]
     savers += [ModelCheckpoint("epochs", monitor="step")] * (kind.bits < 32)
     lightning.Trainer(
-        strategy=RingsumStrategy(bits=kind.bits),
+        strategy="ddp" if is_stock else RingsumStrategy(bits=kind.bits, **dict(kind.choices)),
+        devices=torch.distributed.get_world_size() if is_stock else "auto",
         callbacks=savers,
         max_epochs=3,
         logger=False,
@@ -335,24 +359,38 @@ def fit(kind, folder, checkpoint=None, stop=-1):
         use_distributed_sampler=False,
         **dict(kind.settings),
     ).fit(script := kind(), ckpt_path=checkpoint)
-    return script.seen
+    return script
+
+
+def check_stops(kind):
+    whole = fit(kind, "again").seen
+    for stop, next_epoch in (2, 1), (5, 2):
+        fit(kind, "out", stop=stop)
+        rest = fit(kind, "again", f"out/step={stop}.ckpt").seen
+        assert [each[1:] for each in rest] == [each[1:] for each in whole[4 * next_epoch :]]
 
 
 def compare(kind):
-    whole = fit(kind, "again" if trial.options.more.get("is_resized") else "out")
-    for stop in (2, 5) if kind.__name__.startswith("AStop") else ():
-        fit(kind, "out", stop=stop)
-        assert Path(f"out/step={stop}.ckpt").exists()
+    whole = fit(kind, "again" if trial.options.more.get("is_resized") else "out").seen
     checkpoints = sorted(Path("out").glob("*.ckpt"))
     assert len(checkpoints) >= 3
     for checkpoint in checkpoints:
         step = torch.load(checkpoint)["global_step"]
-        rest = fit(kind, "again", checkpoint)
+        rest = (resumed := fit(kind, "again", checkpoint)).seen
         assert rest == [each for each in whole if each[0] >= step], (step, rest, whole)
+        if issubclass(kind, APlateauScheduler):
+            stock = fit(kind, "again", checkpoint, is_stock=True).events
+            assert resumed.events == stock, (step, resumed.events, stock)
         if kind is ASamplerThatSetEpochRewinds:
             plain = {key: each for key, each in torch.load(checkpoint).items() if key != "ringsum"}
             torch.save(plain, of_ddp := f"plain-{trial.rank()}.ckpt")
-            assert fit(kind, "again", of_ddp) == rest
+            assert fit(kind, "again", of_ddp).seen == rest
 
 
-compare(globals()[sys.argv[1]])
+case = globals()[sys.argv[1]]
+if hasattr(case, "refusal"):
+    with pytest.raises(Unsupported, match=case.refusal):
+        fit(case, "out")
+    assert not [*Path("out").glob("*.ckpt")]
+else:
+    (check_stops if issubclass(case, AStopInsideAnEpoch) else compare)(case)

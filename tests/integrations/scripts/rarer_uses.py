@@ -129,6 +129,27 @@ def accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops():
     assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
 
+def accelerate_refuses_to_go_on_after_a_break_that_it_has_saved_as_a_stop():
+    accelerator, model, optimizer, loader = prepared()
+    next(epochs := loader.epochs(2))
+    accelerator.backward(model(**next(iter(loader)))["loss"])
+    optimizer.step()
+    accelerator.save_state()
+    with pytest.raises(Unsupported, match="end_epoch"):
+        next(epochs)
+
+
+def accelerate_begins_a_stage_afresh_after_loading_the_best_of_the_one_before():
+    accelerator, model, optimizer, loader = prepared()
+    for batch in (batch for _ in loader.epochs(1) for batch in loader):
+        accelerator.backward(model(**batch)["loss"])
+        optimizer.step()
+        if model.step == 2:
+            accelerator.save_state()
+    accelerator.load_state()
+    assert [len([*loader]) for _ in loader.epochs(1, stage="second")] == [4]
+
+
 def accelerate_keeps_the_place_of_batches_that_are_read_without_gradients():
     for number, reading in enumerate([torch.no_grad, torch.enable_grad]):
         accelerator, model, optimizer, loader = prepared()
@@ -143,9 +164,9 @@ def accelerate_keeps_the_place_of_batches_that_are_read_without_gradients():
         accelerator.wait_for_everyone()
         accelerator.load_state()
         for _ in loader.epochs(1):
-            with torch.no_grad():  # A score of the data has all of it, and leaves the place.
-                assert reading is torch.no_grad or len([*loader]) == 4
             rest = len([*reading()(lambda source: (yield from source))(loader)])
+            with torch.no_grad():  # A score of the data has all of it.
+                assert len([*loader]) == 4
         assert rest == 3
 
 
@@ -248,15 +269,15 @@ def lightning_leaves_a_stream_that_resumes_itself_alone():
     for checkpoint, first in (None, 0), ("out/step=2.ckpt", 2):
         seen, saver = [], ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
         settings = {"callbacks": saver, "logger": False, "max_epochs": 1}
-        trainer = lightning.Trainer(strategy=RingsumStrategy(), **settings)
+        trainer = lightning.Trainer(strategy=RingsumStrategy(resume_in_epoch=False), **settings)
         trainer.fit(Resuming(), ckpt_path=checkpoint)
         assert seen == [*range(first, 6)]
 
 
-def new_trainer(**settings):
+def new_trainer(choices=(), **settings):
     quiet = {"logger": False, "enable_progress_bar": False, "num_sanity_val_steps": 0}
     return lightning.Trainer(
-        strategy=RingsumStrategy(bits=32), **quiet | {"max_epochs": 1} | settings
+        strategy=RingsumStrategy(bits=32, **dict(choices)), **quiet | {"max_epochs": 1} | settings
     )
 
 
@@ -332,7 +353,9 @@ def lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended():
         runs.append([])
         saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
         uneven = torch.utils.data.DataLoader(swept.Stream(slice(trial.rank(), 9, 2)), 2)
-        new_trainer(callbacks=saver).fit(Mixing(), [swept.loader(), uneven], ckpt_path=checkpoint)
+        new_trainer({"tell_epoch": True}, callbacks=saver).fit(
+            Mixing(), [swept.loader(), uneven], ckpt_path=checkpoint
+        )
     assert len(runs[0]) == 4 and runs[1] == runs[0][2:]
 
 
@@ -377,7 +400,11 @@ def lightning_keeps_the_number_that_the_script_gives_its_stream():
             self.stream.set_epoch((self.current_epoch + 1) // 2)
 
     seen, reloads = [], trial.options.more.get("reloads", 1)
-    new_trainer(max_epochs=3, reload_dataloaders_every_n_epochs=reloads).fit(Staged())
+    new_trainer(
+        {} if reloads else {"tell_epoch": False},
+        max_epochs=3,
+        reload_dataloaders_every_n_epochs=reloads,
+    ).fit(Staged())
     assert seen == [0, 0, 1]
 
 
@@ -397,14 +424,18 @@ def lightning_resumes_at_its_sample_with_smaller_batches_and_more_of_them():
     assert runs[1] == runs[0][4:]
 
 
-def lightning_keeps_the_steps_of_a_limited_epoch_with_another_batch_size():
-    for checkpoint, size in (None, 2), ("out/step=2.ckpt", 1):
+def lightning_refuses_another_batch_size_inside_a_limited_epoch_unless_told_to_go_on():
+    def fit(checkpoint, size, **choices):
         saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
-        trainer = new_trainer(callbacks=saver, limit_train_batches=3)
-        trainer.fit(
-            Module().eval(), torch.utils.data.DataLoader(swept.TRAINING, size), ckpt_path=checkpoint
-        )
+        trainer = new_trainer(choices, callbacks=saver, limit_train_batches=3)
+        data = torch.utils.data.DataLoader(swept.TRAINING, size)
+        trainer.fit(Module().eval(), data, ckpt_path=checkpoint)
         assert trainer.global_step == 3
+
+    fit(None, 2)
+    fit("out/step=2.ckpt", 1, on_other_order="go on")
+    with pytest.raises(Unsupported, match="another batch size"):
+        fit("out/step=2.ckpt", 1)
 
 
 def lightning_runs_an_epochs_start_after_a_stop():

@@ -1,7 +1,6 @@
 """Each resumes from all of its checkpoints, with new objects, and expects the unbroken run."""
 
 import sys
-from itertools import chain
 from pathlib import Path
 
 import lightning
@@ -13,7 +12,7 @@ from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader
 
 
-def train(first, seed, looks=False, look=iter, read=iter, **settings):
+def train(first, seed, look=None, **settings):
     torch.manual_seed(seed)
     accelerator = Accelerator(cpu=True, ringsum={"bits": 32}, **settings)
     net = torch.nn.Linear(1, 1)
@@ -22,28 +21,33 @@ def train(first, seed, looks=False, look=iter, read=iter, **settings):
     )
     if first:
         accelerator.load_state(f"step-{first}")
-    seen = []
+    seen, for_looks = [], DataLoader(range(12), generator=torch.Generator())
     for _ in loader.epochs(2):
-        if looks:
-            assert next(look(loader), None) is not None
-        for batch in read(loader):
+        if look == "before":
+            assert next(wrapped(for_looks), None) is not None
+        for batch in wrapped(loader):
+            if look == "inside":
+                assert next(wrapped(loader), None) is not None
+            if look == "saves first":
+                accelerator.save_state(f"step-{first + len(seen)}")
             seen.append([batch.tolist(), torch.rand(1).item()])
             accelerator.backward(model(batch[:, None].float()).mean())
             optimizer.step()
-            if not first or len(seen) == 1:  # The next resume is then from a resumed run's.
+            # The next resume is then from a resumed run's.
+            if (not first or len(seen) == 1) and look != "saves first":
                 accelerator.save_state(f"step-{first + len(seen)}")
+        if look == "after":
+            assert len([*wrapped(loader)]) == 3
     accelerator.free_memory()
     return seen
 
 
-def compare_loops(first_looks=False, later_look=False, **settings):
+def compare_loops(**settings):
     """Each launch has another seed, as in a script that sets none."""
-    whole = train(0, 0, first_looks, **settings)
-    for step in range(1, len(whole) + 1):
-        rest = train(step, 100 * step, later_look, **settings)
-        assert len(rest) == len(whole) - step
-        if first_looks == later_look:  # A look draws an order.
-            assert rest == whole[step:], (step, rest, whole)
+    whole = train(0, 0, **settings)
+    for step in range(1, len(whole) + (settings.get("look") != "saves first")):
+        rest = train(step, 100 * step, **settings)
+        assert rest == whole[step:], (step, rest, whole)
 
 
 def accelerate_with_lengths_and_no_seed():
@@ -54,26 +58,20 @@ def accelerate_with_a_seedable_sampler_and_no_seed():
     compare_loops(dataloader_config=DataLoaderConfiguration(use_seedable_sampler=True))
 
 
-def accelerate_with_a_look_at_each_epochs_first_batch():
-    compare_loops(first_looks=True, later_look=True)
+def accelerate_with_a_look_through_another_loader():
+    compare_loops(look="before")
 
 
-def accelerate_with_a_look_that_a_resume_leaves_out():
-    compare_loops(first_looks=True)
+def accelerate_with_a_look_inside_the_training():
+    compare_loops(look="inside")
 
 
-def accelerate_with_one_wrapper_for_a_look_and_the_training():
-    compare_loops(first_looks=True, later_look=True, look=wrapped, read=wrapped)
+def accelerate_with_a_look_after_the_training():
+    compare_loops(look="after")
 
 
-def accelerate_with_a_resume_that_trains_on_the_line_of_a_look():
-    assert len(train(0, 0, looks=True, look=wrapped)) == 6
-    assert len(train(3, 0, read=wrapped)) == 3
-
-
-def accelerate_with_a_look_that_needs_no_batch():
-    for first in 0, 3:
-        assert len(train(first, 0, looks=True, look=lambda x: chain(x, [0]))) == 6 - first
+def accelerate_with_a_save_before_its_batch_is_used():
+    compare_loops(look="saves first")
 
 
 def wrapped(loader):

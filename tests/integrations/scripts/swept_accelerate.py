@@ -45,6 +45,8 @@ for epoch in epochs:
         loader.set_epoch(epoch)
     for index, batch in enumerate(loader):
         if habit == "break" and index == 3:
+            if not options.stock:
+                loader.end_epoch()
             break
         swept.begin_batch(step + 1, batch)
         with accelerator.accumulate(model):

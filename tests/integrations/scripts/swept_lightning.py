@@ -61,7 +61,8 @@ if options.stock:
 else:
     from ringsum.integrations.lightning import RingsumStrategy
 
-    settings = {"strategy": RingsumStrategy(**options.ringsum)}
+    choices = {"resume_in_epoch": habit != "saves more", "tell_epoch": True} | options.choices
+    settings = {"strategy": RingsumStrategy(**options.ringsum, **choices)}
 loaders = [swept.loader(slice(trial.rank(), None, 2))]
 if habit == "two loaders":
     shorter = swept.Stream(slice(trial.rank(), 12, 2)) if "stream" in options.data else None

@@ -66,7 +66,7 @@ trainer = Own(
     eval_dataset=swept.HELD_OUT,
     optimizers=(swept.optimizer(model), None),
     callbacks=callbacks,
-    **trial.keywords,
+    **trial.keywords | ({} if options.stock else {"tell_epoch": True}),
 )
 trainer.train(get_last_checkpoint("out") if Path("out").exists() else None)
 for each in trainer.state.log_history:

@@ -38,6 +38,7 @@ DEFAULTS = {
     "resumes": True,
     "keep": 2,
     "more": {},  # For the framework.
+    "choices": {},  # For the integration, such as on_other_order.
 }
 options = SimpleNamespace(**DEFAULTS | json.loads(os.environ["TRIAL"]))
 _visits = Counter()
@@ -186,7 +187,7 @@ _shuffler = random.Random(1)
 random.seed(0)
 LENGTHS = [1 + index % 7 + 30 * (index % 11 == 0) for index in range(SAMPLES)]
 lengths = {"lengths": LENGTHS} if options.lengths else {}
-keywords = {} if options.stock else {"ringsum": options.ringsum, **lengths}
+keywords = {} if options.stock else {"ringsum": options.ringsum, **lengths, **options.choices}
 
 
 def training_loader():

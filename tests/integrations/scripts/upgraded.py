@@ -2,12 +2,17 @@
 
 import os
 import sys
+from itertools import chain, islice
 
 import swept
 import trial
 from trial import options
 
 is_resuming = os.path.exists("out")
+# The upgrade step of a script whose stream or sampler is its own.
+TELLING = {"tell_epoch": True} if is_resuming and options.data in ("stream", "lhotse") else {}
+if is_resuming and options.data == "module's generator":
+    trial.keywords["on_other_order"] = "go on"
 
 
 def accelerate():
@@ -15,18 +20,25 @@ def accelerate():
     from ringsum.integrations.accelerate import Accelerator
 
     loading = DataLoaderConfiguration(dispatch_batches=options.more.get("dispatches", False))
+    loading.use_stateful_dataloader = options.more.get("is_stateful", False)
     accelerator = Accelerator(cpu=True, dataloader_config=loading, **trial.keywords)
     model, optimizer, loader = accelerator.prepare(net, swept.optimizer(net), swept.loader())
     if is_resuming:
         accelerator.load_state("out")
-    for _ in range(loader.epoch, 3) if options.more.get("own count") else loader.epochs(3):
-        for batch in loader:
+    epochs = range(loader.epoch, 3) if options.more.get("own count") else loader.epochs(3)
+    if options.more.get("has_stages"):
+        epochs = chain(loader.epochs(1), loader.epochs(2, *["second"] * is_resuming))
+    breaks = options.more.get("breaks")
+    for _ in loader.epochs(4) if breaks else epochs:
+        for batch in islice(loader, 3 if breaks else None):
             swept.begin_batch(model.step + 1, batch)
             accelerator.backward(model(**batch)["loss"])
             optimizer.step()
             optimizer.zero_grad()
-            if model.step == 6:
+            if model.step == 6 and not breaks:
                 accelerator.save_state("out")
+        if model.step == 6 and breaks:
+            accelerator.save_state("out")
 
 
 def transformers():
@@ -44,7 +56,9 @@ def transformers():
 
     settings = {"use_cpu": True, "max_steps": 12, "save_steps": 6, "report_to": []}
     arguments = TrainingArguments("out", per_device_train_batch_size=swept.BATCH, **settings)
-    Own(net, arguments, **trial.keywords).train("out/checkpoint-6" if is_resuming else None)
+    Own(net, arguments, **trial.keywords, **TELLING).train(
+        "out/checkpoint-6" if is_resuming else None
+    )
 
 
 def lightning():
@@ -60,19 +74,21 @@ def lightning():
             return swept.optimizer(self)
 
     (module := Module()).net = net
-    saver = pl.pytorch.callbacks.ModelCheckpoint(
-        "out", "{step}", every_n_train_steps=6, save_top_k=-1
-    )
-    strategy = RingsumStrategy(**options.ringsum, **options.more)
-    trainer = pl.Trainer(
-        strategy=strategy,
-        max_epochs=3,
-        callbacks=saver,
-        logger=False,
-        use_distributed_sampler=options.data != "lhotse",
-    )
-    loader = swept.loader(slice(trial.rank(), None, 2))
-    trainer.fit(module, loader, ckpt_path="out/step=6.ckpt" if is_resuming else None)
+    stops = options.more.pop("stops", False)
+    saving = {} if stops else {"every_n_train_steps": 6}
+    for steps in (6, -1) if stops and not is_resuming else (-1,):
+        trainer = pl.Trainer(
+            strategy=RingsumStrategy(**options.ringsum, **options.more, **TELLING),
+            max_epochs=3,
+            max_steps=steps,
+            callbacks=pl.pytorch.callbacks.ModelCheckpoint(
+                "out", "{step}", save_top_k=-1, **saving
+            ),
+            logger=False,
+            use_distributed_sampler=options.data != "lhotse",
+        )
+        saved = "out/step=6.ckpt" if os.path.exists("out/step=6.ckpt") else None
+        trainer.fit(module, swept.loader(slice(trial.rank(), None, 2)), ckpt_path=saved)
 
 
 net = swept.Net()

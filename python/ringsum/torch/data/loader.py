@@ -10,6 +10,7 @@ from torch.utils.hooks import RemovableHandle
 
 from ringsum.torch.data.dealing import Dealer, is_plain
 from ringsum.torch.data.old_states import check_extra_steps, upgraded
+from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 from ringsum.torch.data.own_batches import OwnBatches
 from ringsum.torch.data.prefetch import Prefetcher
 from ringsum.torch.data.samplers import (
@@ -75,6 +76,8 @@ class Loader:
             this worker's. A sampler or stream of the script's own needs it.
         spare_batches: The script's own sums leave out a batch that has no `samples`. It must say so
             unless the lengths show that every worker's batches fill every step.
+        on_other_order: With "go on", a resume that cannot have its epoch's order again is only
+            warned of, and `lost` counts the rest of that epoch.
 
     Attributes:
         samples: The indices in the batch that was yielded last, or in a stream its number. Empty if
@@ -101,6 +104,7 @@ class Loader:
         flush_epochs: bool = False,
         is_whole: bool | None = None,
         spare_batches: bool = False,
+        on_other_order: OnOtherOrder = "refuse",
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
@@ -118,7 +122,8 @@ class Loader:
         self._model, self._transform, self._seeded = wrapper, transform, seeded_part(loader)
         self._loader: Any = loader
         self._prefetcher = Prefetcher(loader, accumulation)
-        self._source = _source_for(wrapper, loader, accumulation, lengths, seed, is_whole)
+        others = OtherOrders(on_other_order, "the Loader")
+        self._source = _source_for(wrapper, loader, accumulation, lengths, seed, is_whole, others)
         self._takes_spares = spare_batches
         if self._source.needs_spares and not spare_batches:
             raise Unsupported(_SAY_IF_SPARE)
@@ -368,6 +373,7 @@ def _source_for(
     lengths: Sequence[float] | None,
     seed: int | None,
     is_whole: bool | None,
+    others: OtherOrders,
 ) -> Source:
     if is_plain(loader) and is_whole is not False:
         return Dealer(model.collectives, loader, accumulation, lengths, seed, bool(is_whole))
@@ -384,4 +390,4 @@ def _source_for(
         is_whole = False  # It has said so itself.
     if is_whole is None:
         raise Unsupported(_SAY_IF_WHOLE)
-    return OwnBatches(model.collectives, loader, accumulation, is_whole)
+    return OwnBatches(model.collectives, loader, accumulation, is_whole, others)

@@ -1,6 +1,5 @@
 """Reads the state of a `Loader` from before lockstep, in which absent workers may owe batches."""
 
-import json
 import logging
 import math
 from collections.abc import Mapping
@@ -52,14 +51,12 @@ def check_extra_steps(state: Mapping[str, Any], source: Source, accumulation: in
         return
     if (extra := int(state["steps"] - planned + 1e-6)) < 1 or state.get("may_overrun"):
         return
-    what = (
+    raise Unsupported(
         f"under an older ringsum, faults have added about {extra} steps to this job's epochs. Its "
         "schedule is no longer held at its last rate in those, so a cosine would climb again. "
-        "Step the scheduler only until its end, or have the rate follow loader.progress"
+        "Step the scheduler only until its end, or have the rate follow loader.progress. Then load "
+        "`{'may_overrun': True} | state`"
     )
-    if json.loads(state.get("rate_hold") or "{}").get("is_falling"):
-        raise Unsupported(f"{what}. Then load `{{'may_overrun': True}} | state`")
-    logger.warning(what)
 
 
 def _is_between(state: Mapping[str, Any]) -> bool:

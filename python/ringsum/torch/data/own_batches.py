@@ -5,7 +5,6 @@ how many a worker has: it reads one ahead, and says in its note when it has come
 """
 
 import copy
-import logging
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -17,15 +16,18 @@ import torch
 
 from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
+from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.data.other_ranks import MOST_COPIES, OtherRanks
+from ringsum.torch.data.same_data import fixed_random_numbers
 from ringsum.torch.data.samplers import is_stream, order_of, seeded_part, set_order
 from ringsum.torch.data.source import Turn
 from ringsum.torch.errors import Unsupported
 
-logger = logging.getLogger("ringsum")
-
 _HAS_MORE, _IS_REORDERED = 1, 2
 """A note's first byte. The rest is a checksum of the last batch that its worker has had."""
+_RESIZED, _RESEEDED = "other batches", "another seed"
+"""In place of such a checksum."""
+_REMEDY = "Have the order depend on set_epoch() alone"
 
 
 class OwnBatches:
@@ -48,8 +50,17 @@ class OwnBatches:
     Each of its `series` is a rank, the number of one of its batches, and the stride from there."""
 
     def __init__(
-        self, collectives: Collectives, loader: Any, accumulation: int, is_whole: bool
+        self,
+        collectives: Collectives,
+        loader: Any,
+        accumulation: int,
+        is_whole: bool,
+        others: OtherOrders,
     ) -> None:
+        self._others = others
+        self._first_mark: bytes | None = None
+        """Of the first batch of the sampler's present pass."""
+        self._is_checked = others.goes_on
         self._loader, self._accumulation, self._is_whole = loader, accumulation, is_whole
         self._rank, self._workers = collectives.rank, collectives.size
         self.sampler: Any = None
@@ -144,6 +155,8 @@ class OwnBatches:
     def state_dict(self) -> dict[str, Any]:
         if self._unlike:
             return {**self._unlike}
+        if self._done and not self.is_over:
+            self._check_order()
         return {
             "is_whole": self._is_whole,
             "workers": self._workers,
@@ -172,8 +185,10 @@ class OwnBatches:
             self._marks, self.first_busy = [*state["marks"]], state["first_busy"]
             self._owed = state.get("owed")
         elif done or "owed" in state:
-            self._marks = ["other batches"] * self._workers
-            self.is_over |= self._total is not None and self._done >= self._total
+            self._marks = [_RESIZED] * self._workers
+            if not self.is_over and self._total is not None and self._done >= self._total:
+                self._refuse_another_size()
+                self.is_over = True
             if not (is_resized or self.is_over or state["is_whole"] or "owed" in state):
                 self._unlike = state if self._knows_its_rank() else None
         self.is_recut = bool(self._done % self._stride or self._owed)
@@ -185,6 +200,31 @@ class OwnBatches:
         self._done, self.is_over, self.is_recut = done, False, False
         self.first_busy, self._order, self._marks, self._owed = 0, None, [], None
         self._dealt_for, self._unlike = self._workers, None
+
+    def _check_order(self) -> None:
+        """At the first save inside an epoch, a copy of the sampler begins that epoch again.
+
+        A stream is not tried, since that would read its data.
+        """
+        if self._is_checked or self.sampler is None or self._first_mark is None:
+            return
+        mark, dataset = self._first_mark, self._loader.dataset
+        with fixed_random_numbers(), suppress(Exception):  # It has never promised to bear a copy.
+            sampler, seeded = copy.deepcopy((self.sampler, self.seeded), {id(dataset): dataset})
+            if self._order is not None and order_of(seeded) != self._order:
+                set_order(seeded, self._order)
+            mark = self._mark(next(iter(sampler)))
+        if mark != self._first_mark:
+            cause = f"on rank {self._rank}, each pass over the sampler has another order"
+            self._others.meet(cause, _REMEDY)
+        self._is_checked = True
+
+    def _refuse_another_size(self) -> None:
+        self._others.meet(
+            f"the loader's state is from inside epoch {self.epoch} of other workers, or of another "
+            "batch size",
+            "End that epoch with the same number of workers and the same batch size",
+        )
 
     def _knows_its_rank(self) -> bool:
         """A `len()` would be wrong in another size's order."""
@@ -218,7 +258,7 @@ class OwnBatches:
         if (start or self._owed) and getattr(stream, "may_begin_again", False):
             self._owed = None
             set_order(self.seeded, zlib.crc32(repr(self.place()).encode()) >> 1)
-            passed, self._marks = 0, ["another seed"] * self._workers
+            passed, self._marks = 0, [_RESEEDED] * self._workers
         batches: Iterator[Any] = iter(self._loader)
         if passed != start and self._total:
             batches = islice(batches, max(1, self._total // self._workers - start))
@@ -235,17 +275,18 @@ class OwnBatches:
         if not (ahead := [*islice(batches, 1)]):
             raise Unsupported(f"rank {self._rank} has no batch in epoch {self.epoch}")
         first = copy.deepcopy(ahead[0])
+        self._first_mark = self._mark(first) if self._dealt_for == self._workers else None
         batches, last = self._uncounted(chain(ahead, batches)), []
         for batch in islice(batches, start):
             last = [batch]
         mark = self._mark(last[0]) if last else b""
         saved = self._marks[0 if self._is_whole else self._rank] if self._marks else mark.hex()
-        if is_reordered := saved != mark.hex():
-            logger.warning(
-                "rank %d resumes epoch %d with other batches than it had, so it may repeat some "
-                "samples and miss others. loader.lost counts the rest of that epoch",
-                *(self._rank, self.epoch),
-            )
+        is_reordered = saved != mark.hex()
+        if saved == _RESIZED:
+            self._refuse_another_size()
+        elif is_reordered and saved != _RESEEDED:
+            cause = f"rank {self._rank} resumes epoch {self.epoch} with other batches than it had"
+            self._others.meet(cause, _REMEDY)
         ahead = [*islice(batches, 1)]
         while True:
             ahead += islice(batches, count)

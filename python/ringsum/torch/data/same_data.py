@@ -33,7 +33,7 @@ def check_same_data(collectives: Collectives, loader: Any) -> None:
         worker_init_fn=partial(_start_reader, loader.worker_init_fn),
         multiprocessing_context=loader.multiprocessing_context,
     )
-    with _seeded():
+    with fixed_random_numbers():
         (batch,) = one
     if len({*collectives.gather_objects(_checksum(batch), what="batches").values()}) > 1:
         raise Unsupported(
@@ -44,7 +44,8 @@ def check_same_data(collectives: Collectives, loader: Any) -> None:
 
 
 @contextmanager
-def _seeded() -> Iterator[None]:
+def fixed_random_numbers() -> Iterator[None]:
+    """The global generators are seeded for the block, and are then put back."""
     before = random.getstate(), np.random.get_state(), torch.get_rng_state()
     try:
         _seed()

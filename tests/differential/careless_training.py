@@ -53,7 +53,7 @@ def save_and_lose_rank_1(state):
 
 def read(source):
     """Rank 1 is killed after 5 steps of the one epoch."""
-    loader = follow(source, is_whole=False, spare_batches=True)
+    loader = follow(source, is_whole=False, spare_batches=True, on_other_order="go on")
     if saved and not is_ddp:
         loader.load_state_dict(saved["data"])
     for done, batch in enumerate(islice(loader, 5 if saved and is_ddp else 0, None), 1):

@@ -4,7 +4,6 @@ ringsum's guarantees cover its sums, declared state, `Job`'s batches and confirm
 outside them. docs/frameworks.md says which of them an integration refuses.
 """
 
-import pytest
 from framework_trials import HERE, needs_a_place_in_lightning, run
 from sweeping import batches, swept
 

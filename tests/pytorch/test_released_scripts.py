@@ -31,8 +31,11 @@ def test_an_example_of_the_released_guides_runs_unchanged(name, tmp_path, monkey
 def test_a_released_checkpoint_resumes_with_the_samples_that_were_left(job, name, workers):
     case, kind = SAVED["cases"][name], name.split()[0]
     place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "exit_on_loss": False}
+    saved = case["checkpoint"]
+    if "without" in name:  # The upgrade step of a job whose faults have added steps.
+        saved = saved | {"data": {"may_overrun": True} | saved["data"]}
     (steps, ends), *_ = job.each(
-        range(workers), lambda rank: train(kind, rank, workers, case["checkpoint"], **place)
+        range(workers), lambda rank: train(kind, rank, workers, saved, **place)
     )
     seen = case["seen"] + [sample for _, samples, _ in steps for sample in samples]
     assert sorted(seen) == sorted([*range(SAMPLES)] * EPOCHS)

@@ -373,6 +373,7 @@ def state_dict(
             for x in places
         ],
         "batch_sizes": [each.passes.batch_size for each in loaders],
+        "reads_ahead": [each._reads_ahead for each in loaders],
         "loops": [[*x.loops] if x else [] for x in places],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
@@ -392,6 +393,9 @@ def load(
     unbegun = Place() if any(places) or {*saved.get("steps", ())} == {0} else _UNKNOWN
     for index, loader in enumerate(loaders):
         loader.load_place(places[index] or unbegun if index < len(places) else _UNKNOWN)
+    # A resume's first batch may be one that the script leaves out, which looks like reading ahead.
+    for loader, is_so in zip(loaders, saved.get("reads_ahead", ()), strict=False):
+        loader._reads_ahead = is_so
     return any(places)
 
 

@@ -274,7 +274,7 @@ class Reading:
     @contextmanager
     def _beginning(self, then: State) -> Iterator[None]:
         with ExitStack() as stack:
-            if self.record.start.batches:
+            if self.record.start.batches or self.record.start.draws:
                 stack.enter_context(keeping_globals(then))
             if self.record.passes.is_indexed:
                 stack.enter_context(_tapped(self.record))

@@ -3,7 +3,7 @@
 from importlib.metadata import version
 
 import pytest
-from framework_trials import HERE, needs_a_place_in_lightning, run
+from framework_trials import HAS_LIGHTNING_2_4, HERE, needs_a_place_in_lightning, run
 
 
 @pytest.mark.parametrize(
@@ -102,3 +102,10 @@ def test_accelerate_goes_on_from_every_checkpoint_as_the_unbroken_run_did(case, 
 def test_accelerate_refuses_a_loop_that_it_could_not_resume_in_the_first_run(case, edit, tmp_path):
     job = accelerate_resumes(case, tmp_path)
     assert all(job.codes[0]) and edit in job.log and "whole = train()" in job.log
+
+
+@pytest.mark.skipif(not HAS_LIGHTNING_2_4, reason="make oldest-frameworks runs it")
+@pytest.mark.parametrize("strategy", [{}, {"resume_in_epoch": True}])
+def test_lightning_2_4_refuses_to_keep_a_place_inside_an_epoch(strategy, tmp_path):
+    job = run("lightning", tmp_path, more={"strategy": {"resume_in_epoch": None} | strategy})
+    assert all(job.codes[0]) and "resume_in_epoch=False" in job.log and not job.recorded("samples")

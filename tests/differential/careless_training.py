@@ -193,14 +193,17 @@ def drops_the_error_of_a_full_disk():
         json.dump("new" * 2000, open(to, "w"))  # noqa: SIM115
         other.unlink()
 
-    save(write, state := folder / "small" / "state")
+    state = folder / "small" / "state"
+    if not is_ddp:
+        assert not model.save(write, state).is_confirmed
+    save(write, state, check=lambda draft: json.loads(Path(draft).read_text()))
     record(size=state.stat().st_size)
 
 
-def save(write, to):
+def save(write, to, check=None):
     """Under DDP too it writes a draft, syncs it and renames it."""
     if not is_ddp:
-        return model.save(write, to)
+        return model.save(write, to, check=check)
     if rank == 0:
         write(draft := to.with_suffix(".draft"))
         with draft.open() as file:

@@ -140,4 +140,4 @@ def test_a_writer_that_drops_the_error_of_its_close_leaves_a_torn_file(
         assert (code, seen(tmp_path)) == (0, [{"size": 4096}] * 2)
     else:  # The wrapper does not confirm it.
         said = capfd.readouterr().err
-        assert code and not seen(tmp_path) and "SaveFailed" in said and "No space left" in said
+        assert code and not seen(tmp_path) and "SaveFailed" in said and "JSONDecodeError" in said

@@ -175,10 +175,15 @@ def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
         list(leaver.catch_up())
         job.step([stayer, leaver])
         assert norm_of(leaver) > 0
-        flushing = job.start(lambda: [stayer.allreduce(tensors).flushed for _ in range(2)])
+        has_left = threading.Event()
+        stepping = job.start(
+            until, lambda left=has_left: stayer.allreduce(tensors) and left.is_set()
+        )
         with (interruption := Interruption(point)):
             leaver.leave()
-        assert leaver.leave() and flushing.result() == [False, True]
+        assert leaver.leave()
+        has_left.set()
+        stepping.result()
         job.step([stayer])  # This process may join again only once the job has moved on.
         if not interruption.has_struck:
             break

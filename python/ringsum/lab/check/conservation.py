@@ -6,8 +6,8 @@ it zero. It never changes within a version, except that a write-off may take it 
 A caller that is skipped, or killed, may never see a version. Steps are then balanced together until
 the residual shows again. If it is written off first, they may be off by its announced norm.
 
-Nobody sees a leaver's last version either, and members may inherit any part of it in any step until
-it has gone. So those steps are balanced together too, and a part that counts twice or never shows.
+Members may inherit any part of a leaver's last version in any step, until the leaver has gone.
+So those steps are balanced together too, and a part that counts twice or never shows.
 """
 
 import itertools
@@ -87,7 +87,7 @@ class _Version:
             if worker == EVERYONE or first_step_of(step) > self.step:
                 continue
             if self.is_flushed or self.is_delivered:
-                yield f"{self} was written off, though it was said to be delivered"
+                yield f"{self} was written off, though a flush or a leave had delivered it"
             elif self.norm and (told > self.norm * _NORM_SLACK or told < self.norm / _NORM_SLACK):
                 yield f"{self} had norm {self.norm:.3g}, and was written off as {told:.3g}"
 
@@ -167,12 +167,12 @@ class Ledger:
     def _follow_hand_overs(self, worker: str, versions: dict[int, _Version]) -> None:
         steps, runs = self._history.steps, self._history.runs[worker]
         for run, restart in zip(runs, [*runs[1:], None], strict=True):
-            leaving = next((entry for entry in run if entry.get("hands_over")), None)
+            hands_over = any(entry.get("hands_over") for entry in run)
             left = next((entry for entry in run if entry["kind"] == "left"), None)
             back = restart[0]["time"] if restart else math.inf
-            relayed = (n for n in versions if n in steps and steps[n].first_given < back)
-            last = versions[max(relayed, default=_BEFORE_ANY_STEP)]
-            if not leaving or last.step < leaving["step"] or last.is_known_to_be_zero:
+            earlier = (n for n in versions if n in steps and steps[n].first_given < back)
+            last = versions[max(earlier, default=_BEFORE_ANY_STEP)]
+            if not hands_over or last.is_known_to_be_zero:
                 continue
             # A restart sees only what is left. It ties the steps until it counts again.
             last.sights = [_NOTHING] if left else []

@@ -51,6 +51,8 @@ pub struct Checker {
     absent_since: BTreeMap<Name, Duration>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
+    /// Those that have been told that they may go without losing anything.
+    pub cleared: BTreeSet<Incarnation>,
     /// Those that have dropped a damaged residual, which no view has announced yet.
     pub unannounced: BTreeSet<Incarnation>,
     /// Those that ever handed in a part without theirs.
@@ -298,10 +300,13 @@ impl Checker {
             let worker = Name::parse(&lost.worker);
             let bearers = self.views.values().filter_map(|it| it.find(&lost.worker));
             bearers.for_each(|(peer, _)| _ = self.unannounced.remove(&peer.incarnation));
+            let last = self.newest.as_ref().and_then(|last| last.find(&lost.worker));
+            let was_cleared =
+                last.is_some_and(|(peer, _)| self.cleared.contains(&peer.incarnation));
             let honest = self.forfeited.contains_key(&worker)
                 || self.is_doubled(worker)
                 || self.damaged.contains(&worker)
-                || is_long_absent(worker);
+                || (is_long_absent(worker) && !was_cleared);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
             // A whole residual is written off only as its worker is struck off, or admitted.
             let is_member = |view: &View, it| view.rank_of(it).is_some();

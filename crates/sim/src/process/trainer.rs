@@ -227,6 +227,7 @@ impl Process {
                             "{:?} left, and told nobody of its loss",
                             self.name
                         );
+                        env.checker.cleared.insert(self.id());
                         env.stats.leaves += 1;
                     }
                     _ => *env.stats.faults.entry(Harm::Close).or_default() += 1,

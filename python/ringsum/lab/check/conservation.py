@@ -33,7 +33,7 @@ _EPSILON = 2.0**-23
 _NORM_SLACK = 4.0
 # The codec flushes tensors by itself after a spike, and does not tell the caller.
 _STEPS_AFTER_A_SPIKE = 4
-# Heirs may still hold parts when a leaver gives up. The view that ends that comes between two steps.
+# Heirs may still hold parts when a leaver gives up, and add them until the next view.
 _STEPS_AFTER_GIVING_UP = 2
 
 

@@ -202,3 +202,15 @@ def test_rounds_that_sum_nothing_are_not_taken_for_steps(job: Job) -> None:
     assert "no gradient" in status.findings[0].text
     job.step(rings)
     assert observer.look().state == State.STEPPING
+
+
+@pytest.mark.parametrize("repeats_work", [False, True])
+def test_skipped_batches_are_called_lost_only_if_nobody_repeats_them(
+    job: Job, repeats_work: bool
+) -> None:
+    rings = job.found(3, straggler_wait=0.05, min_workers=2, repeats_work=repeats_work)
+    for _ in range(7):
+        job.each(rings[:2], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    observer = Observer(job.coordinator.url, "default")
+    status = look_until(observer, lambda status: status.metrics.step == 7)
+    assert ("not trained on" in status.finding(Cause.COMPUTE).fix) != repeats_work

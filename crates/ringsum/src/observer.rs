@@ -68,9 +68,10 @@ impl Observer {
         store.swap(key, store.find(key).await?.or_missing().version, &[]).await.map(drop)
     }
 
-    /// What was found at the last look, and its fix, if the store is filling up.
+    /// What was found at the last look, and its fix, if etcd is filling up or serves no metrics.
     pub fn store_warning(&self) -> Option<(String, &'static str)> {
-        self.registry.store.usage()?.warning()
+        let store = &self.registry.store;
+        store.lack_of_metrics().or_else(|| store.usage()?.warning())
     }
 
     /// `None` once no member has been heard for `patience`. To drop this takes the order back, unless

@@ -113,6 +113,7 @@ pub struct Metrics {
     pub awaited_in_collective: Vec<String>,
     pub silent: Vec<String>,
     pub skips: BTreeMap<String, u64>,
+    pub repeats_work: bool,
     pub stragglers_s: f64,
     /// Oldest first.
     pub recent: Vec<Sample>,

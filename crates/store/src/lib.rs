@@ -174,6 +174,17 @@ impl Store {
         client.usage()
     }
 
+    /// What is wrong and what to do, if etcd has served no metrics for a guarded key's checks.
+    pub fn lack_of_metrics(&self) -> Option<(String, &'static str)> {
+        let Client::Etcd(client) = &self.client else { return None };
+        let found = "etcd serves no /metrics at its client addresses, so it is always doubted. A job \
+            that loses half its workers at once must then restart whole, and nothing warns of a \
+            full etcd";
+        let fix = "Set RINGSUM_ETCD_METRICS_PORT to the port of etcd's --listen-client-http-urls \
+            or --listen-metrics-urls. It must have the hosts and the TLS of the client addresses.";
+        client.lacks_metrics().then(|| (found.to_owned(), fix))
+    }
+
     /// For how long the store has lost nothing, if it can tell. etcd cannot.
     async fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
         let Client::Embedded(client) = &self.client else { return None };

@@ -108,7 +108,7 @@ impl Node {
                         node.config.job
                     )));
                 }
-                node.warn_of_a_full_store();
+                node.warn_of_the_store();
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let ours = node.update(|State { worker, .. }, now| {
@@ -240,8 +240,14 @@ impl Node {
         }
     }
 
-    /// Once for each further tenth of its room.
-    fn warn_of_a_full_store(&self) {
+    /// Once if it serves no metrics, and once for each further tenth of its room.
+    fn warn_of_the_store(&self) {
+        if let Some((found, fix)) = self.registry.store.lack_of_metrics()
+            && self.state.lock().worker.consensus().rank() == Some(0)
+            && !self.has_missed_metrics.swap(true, Relaxed)
+        {
+            self.config.log.say(Level::Warning, format!("{found}. {fix}"));
+        }
         if let Some(usage) = self.registry.store.usage()
             && self.state.lock().worker.consensus().rank() == Some(0)
             && self.store_tenths.swap(usage.tenths(), Relaxed) < usage.tenths()

@@ -237,6 +237,7 @@ impl Node {
             awaited_in_collective: owned(state.worker.awaited_in_collective()),
             silent: owned(worker.silent()),
             skips: recent_steps.skips.clone(),
+            repeats_work: self.config.repeats_work,
             stragglers_s: recent_steps.stragglers_s,
             recent: recent_steps.recent.iter().map(Kept::sample).collect(),
             flows: recent_steps.flows(),

@@ -14,7 +14,7 @@ mod run_note;
 mod serve;
 mod transfer;
 
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -52,6 +52,7 @@ pub struct Node {
     noted_ring: AtomicU32,
     /// How full the store was when we last looked.
     store_tenths: AtomicU32,
+    has_missed_metrics: AtomicBool,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -193,6 +194,7 @@ impl Node {
                 registry,
                 noted_ring: AtomicU32::new(0),
                 store_tenths: AtomicU32::new(0),
+                has_missed_metrics: AtomicBool::new(false),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

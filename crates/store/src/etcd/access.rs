@@ -16,6 +16,8 @@ pub struct EtcdAccess {
     pub user: Option<String>,
     /// `RINGSUM_ETCD_PASSWORD`: that user's password.
     pub password: Option<String>,
+    /// `RINGSUM_ETCD_METRICS_PORT`: where each member serves `/metrics`, if not at its client port.
+    pub metrics_port: Option<String>,
 }
 
 impl EtcdAccess {
@@ -28,6 +30,7 @@ impl EtcdAccess {
             key: var("KEY").map(PathBuf::from),
             user: var("USER"),
             password: var("PASSWORD"),
+            metrics_port: var("METRICS_PORT"),
         }
     }
 }

@@ -115,6 +115,10 @@ impl Client {
         *self.processes.usage.lock()
     }
 
+    pub fn lacks_metrics(&self) -> bool {
+        self.processes.lacks_metrics()
+    }
+
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {
         let (key, value) = (prefixed(&write.key), seal::seal(&self.secret, write));
         let compare = has_version(&key, write.over);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use flate2::read::GzDecoder;
@@ -103,6 +103,10 @@ impl LiveProcesses {
 pub(super) struct ProcessList {
     url: Url,
     tls: Option<TlsConnector>,
+    metrics_port: Option<u16>,
+    /// Whether any member has served its metrics, and whether any has failed to.
+    has_served: AtomicBool,
+    has_failed: AtomicBool,
     /// Each call begins at the next endpoint, so that a member that has restarted is soon met.
     calls: AtomicUsize,
     /// By member, the answers that came after their call had ended.
@@ -113,8 +117,15 @@ pub(super) struct ProcessList {
 
 impl ProcessList {
     pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
+        let metrics_port = access.metrics_port.as_ref().map(|port| {
+            let why = format!("RINGSUM_ETCD_METRICS_PORT is {port}, and must be a port's number");
+            port.parse().map_err(|_| StoreError::BadUrl(why))
+        });
         Ok(Self {
             url: url.clone(),
+            metrics_port: metrics_port.transpose()?,
+            has_served: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
             tls: tls::connector(url, access, b"http/1.1")?,
             calls: AtomicUsize::new(ringsum_secure::random() as usize % url.endpoints.len()),
             late: Mutex::default(),
@@ -138,7 +149,11 @@ impl ProcessList {
             let (list, endpoint) = (self.clone(), endpoint.to_owned());
             let agrees = agrees(endpoint.clone());
             // In this order, a process that we know from before is the one that has agreed.
-            let answer = async move { if agrees.await { list.ask(&endpoint).await } else { None } };
+            let answer = async move {
+                let answer = agrees.await.then(|| list.ask(&endpoint))?.await;
+                list.has_failed.fetch_or(answer.is_none(), Relaxed);
+                answer
+            };
             async move { timeout(ANSWER_TIMEOUT, answer).await.ok()? }
         };
         let is_another_voter = |new: &Process, present: &[Process]| {
@@ -182,6 +197,11 @@ impl ProcessList {
         live
     }
 
+    /// Whether members have answered our calls, and none has ever served its metrics.
+    pub fn lacks_metrics(&self) -> bool {
+        self.has_failed.load(Relaxed) && !self.has_served.load(Relaxed)
+    }
+
     pub async fn look_at_usage(&self) {
         let endpoints = &self.url.endpoints;
         self.ask(&endpoints[self.calls.fetch_add(1, Relaxed) % endpoints.len()]).await;
@@ -199,11 +219,16 @@ impl ProcessList {
 
     /// The process there, and how many other members it knows of.
     async fn ask(&self, endpoint: &str) -> Option<(Process, usize)> {
+        let endpoint = &match self.metrics_port {
+            Some(port) => format!("{}:{port}", endpoint.rsplit_once(':')?.0),
+            None => endpoint.to_owned(),
+        };
         self.url.check(endpoint).await.ok()?;
         let metrics = match &self.tls {
             None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
             Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,
         };
+        self.has_served.fetch_or(WANTED.iter().all(|name| metrics.contains(name)), Relaxed);
         *self.usage.lock() = Usage::from_metrics(&metrics);
         let peers = metrics.lines().filter(|line| line.starts_with(PEERS)).count();
         Some((Process::from_metrics(&metrics)?, peers))

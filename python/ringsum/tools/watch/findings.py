@@ -103,8 +103,8 @@ def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list
     if ring.may_be_rolled_back:
         text = "etcd may have come back old, so a view change now needs more survivors"
         fix = (
-            "After a restart of etcd this passes within a few steps. If it stays, give "
-            "RINGSUM_COORDINATOR client addresses at which etcd also serves /metrics."
+            "After a restart of etcd this passes within a few steps. If it stays, etcd serves no "
+            "/metrics at its client addresses: set RINGSUM_ETCD_METRICS_PORT."
         )
         found.append(Finding(Cause.ROLLBACK, text, fix))
     return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
@@ -207,9 +207,8 @@ def _of_skips(metrics: Metrics) -> Iterator[Finding]:
     if names := [name for name, count in steps.items() if count >= least and name in lately]:
         most = max(steps[name] for name in names)
         text = f"{some_of(names)} late: skipped in {most} of the last {len(metrics.recent)} steps"
-        fix = (
-            "Those batches are not trained on. Look at its accelerator, data loader and batch size."
-        )
+        fate = "count in later steps" if metrics.repeats_work else "are not trained on"
+        fix = f"Those batches {fate}. Look at its accelerator, data loader and batch size."
         yield Finding(Cause.COMPUTE, text, fix, names)
 
 

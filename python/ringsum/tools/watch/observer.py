@@ -48,7 +48,7 @@ class Observer:
         self._core.try_a_write()
 
     def store_warning(self) -> tuple[str, str] | None:
-        """What the last look found, and its fix, if etcd is filling up."""
+        """What the last look found, and its fix, if etcd is filling up or serves no metrics."""
         return self._core.store_warning()
 
     def order(self, id: int, what: str, limit: float, patience: float) -> tuple[bool, str] | None:

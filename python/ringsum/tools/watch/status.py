@@ -137,6 +137,8 @@ class Metrics:
     recent: list[Sample]
     skips: dict[str, int] = field(default_factory=dict)
     """The steps that each worker was skipped in, since this member joined."""
+    repeats_work: bool = False
+    """A batch that a step has skipped is trained on later, as in every `Job`."""
     stragglers_s: float = 0.0
     """The sum of `Sample.stragglers_s`, since this member joined."""
     awaited_in_collective: list[str] = field(default_factory=list)

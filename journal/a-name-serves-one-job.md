@@ -3,7 +3,7 @@
 ## The problem
 
 A script could run several jobs under one name, as over folds. A restart begins with the first of them, so it could sum its first job with the others' second, with no error.
-0.3 tried to tell such jobs apart after the fault: by a digest of the command line and folder, by counts of jobs in a process and in a shell, and by whether `multiprocessing` had spawned the worker.
+Earlier fixes tried to tell such jobs apart after the fault: by a digest of the command line and folder, by counts of jobs in a process and in a shell, and by whether `multiprocessing` had spawned the worker.
 Six scripts fooled those guesses, and the guesses refused three honest ones. The accounts begin at [K7](bugs/a-restarted-shell-enters-its-second-job.md).
 
 Three more bugs were of the same kind. A store that had lost a job [passed for a new one](bugs/an-empty-store-hides-a-silent-run.md). The launcher assumed that [only rank 0 matters](bugs/a-rerun-lacks-a-ranks-part.md) after a `Job`.

@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import threading
+import zlib
 from http.client import HTTPConnection
 from ipaddress import ip_address
 from urllib.parse import urlsplit
@@ -14,9 +15,10 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 import ringsum
-from open_bugs import given, is_open
+from open_bugs import given
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
+from ringsum.launch.board import Board
 from ringsum.tools.watch import Observer
 from ringsum.tools.watch.monitor import Monitor
 from ringsum.tools.watch.server import Server
@@ -54,27 +56,35 @@ for each in psutil.Process().net_connections():
         print(each.laddr.ip, flush=True)
 os._exit(0)
 """
-AWAITS_A_SECOND_RANK = """
-import os, psutil, threading
-from ringsum.torch import backend
-os.environ.update(RINGSUM_SECRET="s" * 16, RANK="0", WORLD_SIZE="2")
-os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="29500")
-(starting := threading.Thread(target=backend.init)).start()
-found = []
-while starting.is_alive() and not found:
-    found = [x.laddr.ip for x in psutil.Process().net_connections() if x.status == "LISTEN"]
-print(*found, sep="\\n", end="", flush=True)
-os._exit(0)
-"""
-IS_CALLED = f"""
-import os, ringsum, torch.distributed as dist
+IS_CALLED = """
+import datetime, os, ringsum, torch.distributed as dist
 from ringsum.torch import backend
 os.environ.update(RINGSUM_SECRET="s" * 16, RANK="0", WORLD_SIZE="1")
 store = ringsum.Coordinator()
-os.environ.update(RINGSUM_COORDINATOR=store.url, MASTER_ADDR="{CARD}", MASTER_PORT="29500")
+os.environ.update(RINGSUM_COORDINATOR=store.url, MASTER_ADDR="{0}", MASTER_PORT="29500")
 backend.init()
-print(dist.TCPStore("{CARD}", 29500).num_keys(), flush=True)
+wait = datetime.timedelta(seconds=2)
+for read in (
+    lambda: dist.TCPStore("{0}", 29500, timeout=wait, wait_for_workers=False).num_keys(),
+    lambda: ringsum._core.Store("ringsum://{0}:29500", "t" * 16).read("key"),
+    lambda: ringsum._core.Store("ringsum://{0}:29500", "s" * 16).read("key"),
+):
+    try:
+        print(read() and "served", flush=True)
+    except (dist.DistError, PermissionError):
+        print("refused", flush=True)
 os._exit(0)
+"""
+MAKES_SUBGROUPS = """
+import os, torch, torch.distributed as dist
+from ringsum.torch import backend
+for _ in range(2):
+    backend.init()
+    own, _ = dist.new_subgroups(2, backend="gloo")
+    dist.all_reduce(total := torch.tensor(dist.get_rank()), group=own)
+    print("total", total.item())
+    dist.barrier()
+    dist.destroy_process_group()
 """
 FORGETS_ITS_SECRET = f"""
 import datetime, os
@@ -146,16 +156,15 @@ def test_a_group_on_several_machines_that_lacks_its_secret_is_told_so_at_once(li
 
 
 @needs_root
-@is_open("an-integration-opens-a-store-to-strangers")
-def test_the_integrations_store_admits_no_stranger_on_several_machines(lines_of):
-    assert lines_of(IS_CALLED) == ["0"]
+@pytest.mark.parametrize("master", [CARD, "127.0.0.1"])
+def test_the_integrations_store_admits_no_stranger(lines_of, master):
+    assert lines_of(IS_CALLED.format(master)) == ["refused", "refused", "served"]
 
 
-@needs_root
-@is_open("an-integration-opens-a-store-to-strangers")
-def test_a_secret_does_not_open_the_store_of_a_job_that_meets_on_loopback(lines_of):
-    given(addresses := lines_of(AWAITS_A_SECOND_RANK), "the store listens")
-    assert [each for each in addresses if not ip_address(each).is_loopback] == []
+def test_gloo_groups_of_some_ranks_meet_at_that_store_in_one_default_group_after_another():
+    command = [sys.executable, "-m", "ringsum", "run", "-n4", "--", sys.executable, "-c"]
+    lines = subprocess.check_output([*command, MAKES_SUBGROUPS], text=True).splitlines()
+    assert sorted(line[-1] for line in lines if "total" in line) == [*"11115555"]
 
 
 @pytest.mark.parametrize(("here", "is_confined"), [("4", True), ("2", False)])
@@ -204,7 +213,6 @@ def test_the_status_page_stays_on_loopback_without_a_secret(own_loopback, monkey
         Server("0.0.0.0", 0, Monitor(Observer("ringsum://127.0.0.1:7400", "job"))).server_close()
 
 
-@is_open("the-status-page-has-no-password")
 def test_the_status_page_names_no_worker_to_another_user_of_the_machine(job):
     job.step([job.join("a-private-name", workers=1)])
     monitor = Monitor(Observer(job.coordinator.url, "default"))
@@ -216,13 +224,18 @@ def test_the_status_page_names_no_worker_to_another_user_of_the_machine(job):
     assert b"a-private-name" not in answer
 
 
-@is_open("etcds-values-are-readable")
 def test_etcd_names_no_worker_to_one_who_lacks_the_secret(job):
     with contextlib.closing(Site(None)) as site:
         store = StoreKind.ETCD.create(site, "unused")
         store.start()
-        with job.join("a-private-name", workers=1, coordinator=store.url):
+        board = Board(store.url, "job")
+        board.write("ringsum/job/roster", 0, {"host": "a-private-name"})
+        assert board.read("ringsum/job/roster")[1] == {"host": "a-private-name"}
+        settings = {"coordinator": store.url, "listen": "127.77.78.79", "rack": "a-private-rack"}
+        with job.join("a-private-name", workers=1, **settings) as ring:
+            job.step([ring])
             everything = "POST", "/v3/kv/range", json.dumps({"key": "AA==", "range_end": "AA=="})
             entries = until(lambda: json.loads(ask(store.url, *everything)).get("kvs"))
     values = b"".join(base64.b64decode(entry.get("value", "")) for entry in entries)
-    assert b"a-private-name" not in values
+    roster = zlib.compress(json.dumps({"host": "a-private-name"}).encode())
+    assert not [it for it in (b"a-private", bytes([127, 77, 78, 79]), roster) if it in values]

@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+from base64 import b64encode
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.error import HTTPError
@@ -30,6 +31,18 @@ def server(job: Job) -> Iterator[subprocess.Popen[str]]:
 @pytest.fixture
 def url(server: subprocess.Popen[str]) -> str:
     return server.stdout.readline().split()[-1]
+
+
+@pytest.fixture
+def login(server: subprocess.Popen[str], url: str) -> dict[str, str]:
+    password = server.stdout.readline().split()[-1]
+    return {"Authorization": f"Basic {b64encode(f'ringsum:{password}'.encode()).decode()}"}
+
+
+@pytest.fixture
+def page(page: Page, login: dict[str, str]) -> Page:
+    page.context.set_extra_http_headers(login)
+    return page
 
 
 def test_the_page_follows_a_job_and_names_who_died(
@@ -80,26 +93,32 @@ def test_one_culprit_among_1000_workers_is_on_the_first_screen(url: str, page: P
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_the_server_is_read_only_and_answers_only_to_loopback(url: str) -> None:
+def test_the_server_is_read_only_and_answers_only_to_loopback(
+    url: str, login: dict[str, str]
+) -> None:
     assert url.startswith("http://127.0.0.1:")
     for request, code in [
         (Request(url, headers={"Host": "rebound.example"}), 403),
         (Request(url, data=b""), 501),
-        (Request(f"{url}../server.py"), 404),
+        (Request(f"{url}../server.py", headers=login), 404),
+        (Request(url), 401),
     ]:
         with pytest.raises(HTTPError) as refusal:
             urlopen(request)
         assert refusal.value.code == code
 
 
-def test_metrics_name_the_culprit_and_have_all_that_the_alerts_use(job: Job, url: str) -> None:
+def test_metrics_name_the_culprit_and_have_all_that_the_alerts_use(
+    job: Job, url: str, login: dict[str, str]
+) -> None:
     *rings, doomed = job.found(3)
     job.step([*rings, doomed])
     crash(doomed)
     job.step(rings)
     samples = {}
     while "ringsum_steps_total" not in samples or samples["ringsum_steps_total"].value < 2:
-        families = text_string_to_metric_families(urlopen(f"{url}metrics").read().decode())
+        text = urlopen(Request(f"{url}metrics", headers=login)).read().decode()
+        families = text_string_to_metric_families(text)
         samples = {sample.name: sample for family in families for sample in family.samples}
     assert samples["ringsum_members"].value == 2
     at_fault = {"ringsum_job": "default", "worker": "w2", "cause": "evicted"}

@@ -4,20 +4,29 @@
 //! Only the writer's own release reads the last. Any other learns from the first three whom to call,
 //! and whether the run has ended, which is all that it needs to be refused or to begin the next run.
 //!
+//! In a store that others can read, all that is encrypted, and follows another outline that names no
+//! worker and no address. With it, an older release or another secret still waits for the run's end.
+//!
 //! **The first three parts must never change.** The outline is laid out as 0.1.0's whole value was,
 //! and that release ignores what follows. See journal/releases.md.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use ringsum_protocol::encoding;
 use ringsum_protocol::lockstep::{Cause, Loss};
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Founder, Incarnation, Launch, Peer, Quorum, RingId, View, bootstrap};
+use ringsum_secure::Secret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::RELEASE;
 use crate::requeues::GENERATIONS_A_REQUEUE;
+
+/// Stands for the release, before an encrypted value.
+const ENCRYPTED: &str = "encrypted";
+/// Stands for a worker's address. TCP to it fails with no packet sent, which passes for silence.
+pub const NO_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::BROADCAST), 0);
 
 pub trait Portable: Serialize + DeserializeOwned {
     type Outline: Serialize + DeserializeOwned;
@@ -26,6 +35,8 @@ pub trait Portable: Serialize + DeserializeOwned {
 
     fn summary(&self) -> (Self::Outline, Self::Supplement);
     fn of_another_release(outline: Self::Outline, supplement: Option<Self::Supplement>) -> Self;
+    /// Takes the workers' names, racks and addresses out.
+    fn anonymize(outline: &mut Self::Outline);
 }
 
 pub fn encode(value: &impl Portable) -> Vec<u8> {
@@ -35,6 +46,21 @@ pub fn encode(value: &impl Portable) -> Vec<u8> {
 fn encode_as(release: &str, value: &impl Portable) -> Vec<u8> {
     let (outline, supplement) = value.summary();
     encoding::encode(&(outline, release, supplement, value))
+}
+
+pub fn encrypt<T: Portable>(value: &T, secret: &Secret) -> Vec<u8> {
+    let (mut outline, supplement) = value.summary();
+    T::anonymize(&mut outline);
+    [encoding::encode(&(outline, ENCRYPTED, supplement)), secret.encrypt(&encode(value))].concat()
+}
+
+/// As [`decode`], for a value that may be encrypted. Another secret's gives only its outline.
+pub fn decrypt<T: Portable>(bytes: &[u8], secret: &Secret) -> Option<T> {
+    let inner = match postcard::take_from_bytes::<(T::Outline, &str, T::Supplement)>(bytes) {
+        Ok(((_, ENCRYPTED, _), rest)) => secret.decrypt(rest),
+        _ => None,
+    };
+    decode(inner.as_deref().unwrap_or(bytes))
 }
 
 pub fn decode<T: Portable>(bytes: &[u8]) -> Option<T> {
@@ -101,6 +127,12 @@ impl Portable for View {
         let first = bootstrap(&Vec::from_iter(members), Quorum { workers, min_workers }, run);
         Self { launch: launch_of(launch), is_lockstep, ring: RingId { number, nonce }, ..first }
     }
+
+    fn anonymize(outline: &mut Self::Outline) {
+        for (rank, (member, ..)) in outline.members.iter_mut().enumerate() {
+            *member = anonymous(rank, member.3);
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -131,6 +163,8 @@ impl Portable for RunNote {
         let loss = (is_lost == Some(true)).then(|| Loss::new(Cause::Replaced, []));
         Self { run, round, closed, failed, loss, ..Self::default() }
     }
+
+    fn anonymize(_: &mut Self::Outline) {}
 }
 
 /// The host of a rendezvous.
@@ -145,6 +179,17 @@ impl Portable for (Peer, Launch) {
     fn of_another_release(host: Self::Outline, launch: Option<Self::Supplement>) -> Self {
         (peer(host), launch_of(launch.unwrap_or_default()))
     }
+
+    fn anonymize(host: &mut Self::Outline) {
+        *host = anonymous(0, host.3);
+    }
+}
+
+/// An older release prints this name when it says whom it waits for.
+fn anonymous(rank: usize, incarnation: u64) -> PeerOutline {
+    let name =
+        if rank == 0 { format!("a worker of ringsum {RELEASE}") } else { format!("#{rank}") };
+    (name, String::new(), NO_ADDRESS, incarnation)
 }
 
 fn outline_of(peer: &Peer) -> PeerOutline {
@@ -209,6 +254,20 @@ mod tests {
         assert!(theirs.is_lockstep && theirs.members[0].worker == worker());
         assert!(read(&note()).loss.is_some() && read(&note()).closed == [Incarnation(5)]);
         assert_eq!(read(&(worker(), ours.launch)), (worker(), ours.launch));
+    }
+
+    #[test]
+    fn an_encrypted_value_shows_others_its_run_and_no_worker() {
+        let [secret, other] = ["secret", "other"].map(|it| Secret::new(Some(it)));
+        let bytes = encrypt(&view(), &secret);
+        assert_eq!(decrypt(&bytes, &secret), Some(view()));
+        assert_eq!(decrypt(&encode(&view()), &secret), Some(view()));
+        for seen in [decrypt::<View>(&bytes, &other), decode(&bytes)].map(Option::unwrap) {
+            let member = &seen.members[0].worker;
+            assert_eq!((seen.run, seen.launch), (9, view().launch));
+            assert_eq!((member.address, member.incarnation), (NO_ADDRESS, Incarnation(5)));
+            assert!(member.name != worker().name && member.rack.is_empty());
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! share the view's key, so two runs never begin side by side. A worker that has joined a run does
 //! so only for the run that it followed, since any other may have come after its own.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,19 +16,22 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use ringsum_protocol::encoding::digest;
+use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Incarnation, Launch, Peer, Stored, View};
 use ringsum_secure::{ConnectError, Secret, connect};
 use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
 use tokio::time::timeout;
 
-use crate::portable::{self, Portable, encode};
+use crate::portable::{self, NO_ADDRESS, Portable};
 use crate::requeues::{count_of, is_requeue_of};
 
 const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// By incarnation. Other releases read it, so it must never change.
+type Addresses = BTreeMap<u64, SocketAddr>;
 
 pub struct Registry {
     pub store: Store,
@@ -43,13 +47,14 @@ struct Keys {
     ring: String,
     rendezvous: String,
     note: String,
+    addresses: String,
 }
 
 impl Keys {
     fn of(job: &str) -> Self {
-        let [ring, rendezvous, note] =
-            ["ring", "rendezvous", "run"].map(|key| format!("ringsum/{job}/{key}"));
-        Self { ring, rendezvous, note }
+        let [ring, rendezvous, note, addresses] =
+            ["ring", "rendezvous", "run", "addresses"].map(|key| format!("ringsum/{job}/{key}"));
+        Self { ring, rendezvous, note, addresses }
     }
 }
 
@@ -98,15 +103,33 @@ impl Registry {
         let note = self.store.find(&self.keys.note).await?.unchecked().value.unwrap_or_default();
         let note = portable::decode::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
-        let open = Vec::from_iter(note.open(&view).map(|member| member.address));
+        let shown = self.store.find(&self.keys.addresses).await?.unchecked().value;
+        let shown: Addresses = postcard::from_bytes(&shown.unwrap_or_default()).unwrap_or_default();
+        let address_of = |it: &Peer| *shown.get(&it.incarnation.0).unwrap_or(&it.address);
+        let open = Vec::from_iter(note.open(&view).map(address_of));
         let has_ended = is_requeue_of(self.launch, view.launch)
             || (open.len() < view.members.len()
-                && open.iter().all(|address| self.secret.suffices_for(address.ip()))
+                && open.iter().all(|it| *it != NO_ADDRESS && self.secret.suffices_for(it.ip()))
                 && all_have_gone(open, &self.secret).await);
         if has_ended {
             *self.followed.lock() = Some(view.run);
         }
         Ok(has_ended.then_some(version))
+    }
+
+    /// For a member that ends its run. The next run may have another secret, and must be able to
+    /// find that these members have gone. So their addresses are no longer hidden.
+    pub async fn show_addresses(&self, view: &View) -> Result<(), StoreError> {
+        if self.store.is_shared() {
+            let members =
+                view.members.iter().map(|it| (it.worker.incarnation.0, it.worker.address));
+            let (key, value) = (&self.keys.addresses, encode(&Addresses::from_iter(members)));
+            let entry = self.store.find(key).await?.or_missing();
+            if entry.value.as_ref() != Some(&value) {
+                self.store.swap_in_clear(key, entry.version, &value).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn on_view<'a, T, F: Future<Output = Result<T, StoreError>>>(
@@ -128,42 +151,43 @@ impl Registry {
     /// The view, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_view(&self) -> Result<Option<Arc<View>>, StoreError> {
         let value = self.on_view(|it| async move { it.peek().await }).await?;
-        Ok(decode(&self.keys.ring, value)?.map(Arc::new))
+        Ok(self.decode(&self.keys.ring, value)?.map(Arc::new))
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
         let reading = self.on_view(|it| async move { it.inspect().await }).await?;
-        stored(&self.keys.ring, reading)
+        self.stored(reading)
     }
 
     /// The view, for one who may write the next.
     pub async fn view(&self) -> Result<Stored, StoreError> {
         let reading = self.on_view(|it| async move { it.read().await }).await?;
-        stored(&self.keys.ring, reading)
+        self.stored(reading)
     }
 
     /// The same for a member, which thereby shows newcomers that its run is alive.
     pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
         let key = &self.keys.ring;
         let lists_us = move |value: &[u8]| {
-            portable::decode::<View>(value).is_some_and(|view| view.rank_of(me).is_some())
+            portable::decrypt::<View>(value, &self.secret)
+                .is_some_and(|view| view.rank_of(me).is_some())
         };
         let reading = self
             .on_view(|it| async move { it.read_as_owner(|view| view.is_none_or(lists_us)).await })
             .await?;
         let empty_for = self.store.guarded(key).empty_for(&reading).await;
-        Ok(Stored { empty_for, ..stored(key, reading)? })
+        Ok(Stored { empty_for, ..self.stored(reading)? })
     }
 
     /// The same for one who would replace the run, with the challenge that stands against it.
     pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
         let (reading, challenge) = self.on_view(|it| async move { it.challenge().await }).await?;
-        Ok((stored(&self.keys.ring, reading)?, challenge))
+        Ok((self.stored(reading)?, challenge))
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {
-        self.store.guarded(&self.keys.ring).swap(version, &encode(view)).await
+        self.store.guarded(&self.keys.ring).swap(version, &self.encode(view)).await
     }
 
     /// Its key and entry. After a run of another secret, each secret has a rendezvous of its own,
@@ -189,12 +213,12 @@ impl Registry {
 
     pub async fn host(&self) -> Result<(u64, Option<(Peer, Launch)>), StoreError> {
         let (key, entry) = self.rendezvous().await?;
-        Ok((entry.version, decode(&key, entry.value)?))
+        Ok((entry.version, self.decode(&key, entry.value)?))
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        let value = encode(&(host.clone(), self.launch));
-        self.store.swap(&self.rendezvous().await?.0, version, &value).await
+        let value = self.encode(&(host.clone(), self.launch));
+        self.store.swap_in_clear(&self.rendezvous().await?.0, version, &value).await
     }
 
     /// It may be of any run.
@@ -223,13 +247,35 @@ impl Registry {
         };
         let mut new = old.clone();
         amend(&mut new);
-        Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)
+        Ok(new == old || self.store.swap_in_clear(key, version, &self.encode(&new)).await?)
     }
 
     async fn read_note(&self) -> Result<(u64, Option<RunNote>), StoreError> {
         let key = &self.keys.note;
         let entry = self.store.find(key).await?.or_missing();
-        Ok((entry.version, decode(key, entry.value)?))
+        Ok((entry.version, self.decode(key, entry.value)?))
+    }
+
+    fn stored(&self, reading: Reading) -> Result<Stored, StoreError> {
+        let Reading { version, value, may_be_rolled_back } = reading;
+        let view = self.decode(&self.keys.ring, value)?.map(Arc::new);
+        Ok(Stored { version, view, may_be_rolled_back, empty_for: None })
+    }
+
+    fn encode(&self, value: &impl Portable) -> Vec<u8> {
+        match self.store.is_shared() {
+            true => portable::encrypt(value, &self.secret),
+            false => portable::encode(value),
+        }
+    }
+
+    fn decode<T: Portable>(
+        &self,
+        key: &str,
+        value: Option<Vec<u8>>,
+    ) -> Result<Option<T>, StoreError> {
+        let decoded = value.map(|bytes| portable::decrypt(&bytes, &self.secret));
+        decoded.map(|it| it.ok_or_else(|| StoreError::foreign(key))).transpose()
     }
 }
 
@@ -240,14 +286,4 @@ async fn all_have_gone(addresses: Vec<SocketAddr>, secret: &Secret) -> bool {
         matches!(knock, Ok(Ok(_) | Err(ConnectError::Refused)))
     };
     stream::iter(addresses).map(has_gone).buffer_unordered(KNOCKS_AT_ONCE).all(ready).await
-}
-
-fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
-    let Reading { version, value, may_be_rolled_back } = reading;
-    let view = decode(key, value)?.map(Arc::new);
-    Ok(Stored { version, view, may_be_rolled_back, empty_for: None })
-}
-
-fn decode<T: Portable>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
-    value.map(|bytes| portable::decode(&bytes).ok_or_else(|| StoreError::foreign(key))).transpose()
 }

@@ -40,13 +40,18 @@ pub async fn is_a_straggler(store: &Store, launch: Launch) -> Result<bool, Store
         match (first, challenge) {
             (None, None) => {
                 let ours = random();
-                let has_won = store.swap(&key, version, &encode(&(count, Some(ours)))).await?;
+                let has_won =
+                    store.swap_in_clear(&key, version, &encode(&(count, Some(ours)))).await?;
                 first = has_won.then(|| (ours, Instant::now()));
             }
             (None, Some(standing)) => first = Some((standing, Instant::now())),
             (Some((seen, _)), standing) if standing != Some(seen) => return Ok(true),
             (Some((_, at)), _) if at.elapsed() < CHALLENGE_STANDS_FOR => sleep(LOOK_EVERY).await,
-            _ => _ = store.swap(&key, version, &encode(&(count_of(launch), None::<u64>))).await?,
+            _ => {
+                _ = store
+                    .swap_in_clear(&key, version, &encode(&(count_of(launch), None::<u64>)))
+                    .await?
+            }
         }
     }
     Ok(false)
@@ -68,7 +73,9 @@ async fn larger_count(
         if count > ours.0 {
             return Ok(Some((entry.version, count, challenge)));
         }
-        if (count, challenge) == ours || store.swap(&key, entry.version, &encode(&ours)).await? {
+        if (count, challenge) == ours
+            || store.swap_in_clear(&key, entry.version, &encode(&ours)).await?
+        {
             return Ok(None);
         }
     }

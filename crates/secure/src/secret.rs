@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use ring::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::{hkdf, hmac, rand};
 use rustls::pki_types::DnsName;
 use rustls::{ClientConfig, ServerConfig};
@@ -30,6 +31,8 @@ pub(crate) struct Keys {
     len: usize,
     signing: hmac::Key,
     naming: hmac::Key,
+    nonces: hmac::Key,
+    cipher: LessSafeKey,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
@@ -54,10 +57,13 @@ impl Secret {
     fn derived(secret: &str, len: usize) -> Self {
         let key = |purpose| hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, purpose));
         let (client, server) = tls::configs(&derive(secret, "key pair"));
+        let cipher = UnboundKey::new(&aead::CHACHA20_POLY1305, &derive::<32>(secret, "encryption"));
         Self(Arc::new(Keys {
             len,
             signing: key("signing"),
             naming: key("server name"),
+            nonces: key("nonces"),
+            cipher: LessSafeKey::new(cipher.expect("the key has the cipher's length")),
             client: Arc::new(client),
             server: Arc::new(server),
         }))
@@ -91,6 +97,25 @@ impl Secret {
     /// Signs bytes that will rest where others can write.
     pub fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_LEN] {
         hmac::sign(&self.0.signing, message).as_ref().try_into().expect("SHA-256 has 32 bytes")
+    }
+
+    /// Encrypts bytes that will rest where others can read. The nonce is a keyed hash of them, so
+    /// equal messages give equal bytes, and a value that has not changed need not be written again.
+    pub fn encrypt(&self, message: &[u8]) -> Vec<u8> {
+        let hash = hmac::sign(&self.0.nonces, message);
+        let nonce: [u8; NONCE_LEN] = *hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        let mut body = message.to_vec();
+        (self.0.cipher)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut body)
+            .expect("a message is far shorter than the cipher's limit");
+        [&nonce[..], &body].concat()
+    }
+
+    /// `None` unless a holder of this secret made these bytes with [`Secret::encrypt`].
+    pub fn decrypt(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, body) = bytes.split_first_chunk()?;
+        let (nonce, mut body) = (Nonce::assume_unique_for_key(*nonce), body.to_vec());
+        Some(self.0.cipher.open_in_place(nonce, Aad::empty(), &mut body).ok()?.to_vec())
     }
 
     /// Whether a holder of this secret signed `message`.

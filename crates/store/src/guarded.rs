@@ -153,7 +153,7 @@ impl Guarded<'_> {
         }
     }
 
-    /// Like [`Store::swap`]. The store may have been restored since `version` was read, so only a
+    /// Like [`Store::swap_in_clear`]. The store may have been restored since `version` was read, so only a
     /// later [`read`](Self::read) shows that the value that this replaced was the latest.
     pub async fn swap(&self, version: u64, value: &[u8]) -> Result<bool, StoreError> {
         let (entry, envelope) = self.open().await?;
@@ -224,6 +224,6 @@ impl Guarded<'_> {
     async fn write(&self, over: &Entry, envelope: Envelope) -> Result<bool, StoreError> {
         let envelope = Envelope { serial: over.serial.next(), ..envelope };
         let bytes = postcard::to_stdvec(&envelope).expect("an envelope serializes");
-        self.store.swap(self.key, over.version, &bytes).await
+        self.store.swap_in_clear(self.key, over.version, &bytes).await
     }
 }

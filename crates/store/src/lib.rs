@@ -191,10 +191,28 @@ impl Store {
         client.age_at(key, version).await.ok()?
     }
 
-    /// Writes a value if the key is still at `version`.
+    /// Whether those who lack the secret may read what is stored, as in etcd.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.client, Client::Etcd(_))
+    }
+
+    /// Writes a value if the key is still at `version`. In etcd it is encrypted.
     ///
     /// `Ok(false)` means that it was never written. After an error the outcome is unknown.
     pub async fn swap(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
+        match &self.client {
+            Client::Embedded(_) => self.swap_in_clear(key, version, value).await,
+            Client::Etcd(client) => self.swap_in_clear(key, version, &client.encrypt(value)).await,
+        }
+    }
+
+    /// The same for a value that another release or secret must read. It is only signed.
+    pub async fn swap_in_clear(
+        &self,
+        key: &str,
+        version: u64,
+        value: &[u8],
+    ) -> Result<bool, StoreError> {
         if value.len() > VALUE_LIMIT_BYTES {
             return Err(StoreError::Denied(format!(
                 "{key} would hold {} bytes, and the store's limit is {VALUE_LIMIT_BYTES}",

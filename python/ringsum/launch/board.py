@@ -15,7 +15,7 @@ from ringsum.launch.roster import Report, Roster
 
 AGENTS_A_BUCKET = 32
 """With a key for each agent, nobody could list them. With one for all, their writes would clash."""
-_FORM = 3
+_FORM = 4
 
 
 class Board:
@@ -64,7 +64,15 @@ class Board:
         return version, json.loads(zlib.decompress(value)) if value else {}
 
     def write(self, key: str, version: int, fields: dict[str, Any]) -> bool:
-        return self._store.swap(key, version, zlib.compress(json.dumps(fields).encode()))
+        return self._store.swap(key, version, _packed(fields))
+
+    def write_in_clear(self, key: str, version: int, fields: dict[str, Any]) -> bool:
+        """For the agents of earlier releases, which decrypt nothing."""
+        return self._store.swap_in_clear(key, version, _packed(fields))
+
+
+def _packed(fields: dict[str, Any]) -> bytes:
+    return zlib.compress(json.dumps(fields).encode())
 
 
 def bucket_of(key: str, agent: str, buckets: int) -> str:

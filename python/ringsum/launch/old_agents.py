@@ -1,4 +1,4 @@
-"""Finds agents of 0.2.0 that still run a job. Their roster has another key, and another form."""
+"""Finds agents of earlier releases that still run a job. Their rosters have other keys."""
 
 import random
 
@@ -7,32 +7,35 @@ from ringsum.core.names import some_of
 from ringsum.launch.board import Board, bucket_of
 from ringsum.launch.roster import RUNNING, host_of
 
-_FORM = 1
-_ROLL = 5
-"""Its place in their reports."""
+_ROLL_BY_FORM = {1: 5, 3: 4}
+"""Where each earlier form of a report has its roll."""
 
 
 class OldAgents:
     """A killed launch leaves the same roster as a live one, so only a roll call can tell."""
 
     def __init__(self, board: Board) -> None:
-        self._board, self._key = board, board.key_of(_FORM)
-        self._roll: int | None = None
+        self._board = board
+        self._rolls: dict[int, int] = {}
 
     def may_run(self) -> bool:
-        """Whether their roster says so. Raises once one of them has answered."""
-        version, roster = self._board.read(self._key)
+        """Whether a roster of theirs says so. Raises once one of them has answered."""
+        return any([self._may_run(form) for form in _ROLL_BY_FORM])
+
+    def _may_run(self, form: int) -> bool:
+        version, roster = self._board.read(key := self._board.key_of(form))
         if roster.get("phase") != RUNNING:
             return False
-        if self._roll is None:
-            self._roll = roster["roll"] + 1
-        if roster["roll"] < self._roll:
-            call = {"roll": self._roll, "serial": roster["serial"] + 1}
-            self._board.write(self._key, version, roster | call)
+        roll = self._rolls.setdefault(form, roster["roll"] + 1)
+        if roster["roll"] < roll:
+            call = {"roll": roll, "serial": roster["serial"] + 1}
+            self._board.write_in_clear(key, version, roster | call)
         # In a large fleet, all buckets would be too much for each agent to read.
         agent = random.choice(roster["present"] or [""])
-        _, reports = self._board.read(bucket_of(self._key, agent, roster["buckets"]))
-        if alive := [host_of(it) for it, row in reports.items() if row[_ROLL] >= self._roll]:
+        _, reports = self._board.read(bucket_of(key, agent, roster["buckets"]))
+        if alive := [
+            host_of(it) for it, row in reports.items() if row[_ROLL_BY_FORM[form]] >= roll
+        ]:
             raise SettingError(
                 f"job {self._board.job} still runs under the agents of an earlier release, as on "
                 f"{some_of(alive)}. Pause it, install the same release on all hosts, and resume"

@@ -4,7 +4,7 @@ import itertools
 import os
 from collections.abc import Iterator
 from datetime import timedelta
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 from urllib.parse import parse_qsl, urlparse
 
 import torch.distributed as dist
@@ -18,7 +18,7 @@ from ringsum.core.joining import join
 from ringsum.core.settings import resolve
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.group import NAME, Group
-from ringsum.torch.meeting import is_confined_to_loopback, signed, store_on_loopback, verified
+from ringsum.torch.meeting import SecretStore, is_confined_to_loopback, signed, verified
 
 __all__ = ["NAME", "Group", "init", "joined_late", "place"]
 
@@ -26,6 +26,8 @@ NO_ADDRESS = "unused.invalid"
 """A MASTER_ADDR for a framework that demands one, where the job has none."""
 _worlds = itertools.count()
 """Numbers this process's default groups, so that one never joins what is left of the last."""
+_stores: list[SecretStore] = []
+"""PyTorch holds only the native half of a store, so the Python half is kept alive here."""
 
 
 def init(timeout: timedelta | None = None) -> None:
@@ -33,19 +35,23 @@ def init(timeout: timedelta | None = None) -> None:
     if dist.is_initialized():
         return
     env = os.environ
-    is_confined = is_confined_to_loopback()
-    if is_confined:
+    if is_confined_to_loopback():
         # Gloo would listen wherever this machine's name leads.
         env.setdefault("GLOO_SOCKET_IFNAME", "lo")
     has_address = env.get("MASTER_ADDR", NO_ADDRESS) != NO_ADDRESS
     if not has_address or not {"MASTER_PORT", "RANK", "WORLD_SIZE"} <= env.keys():
         dist.init_process_group(NAME, f"{NAME}://", timeout)
-    elif is_confined and env.get("TORCHELASTIC_USE_AGENT_STORE") != "True":
-        rank, size = int(env["RANK"]), int(env["WORLD_SIZE"])
-        store = store_on_loopback(int(env["MASTER_PORT"]), rank, size, timeout)
-        dist.init_process_group(NAME, timeout=timeout, world_size=size, rank=rank, store=store)
-    else:
+    elif env.get("TORCHELASTIC_USE_AGENT_STORE") == "True":  # torchrun has opened its own there.
         dist.init_process_group(NAME, "env://", timeout)
+    else:
+        rank, size = int(env["RANK"]), int(env["WORLD_SIZE"])
+        _stores.append(store := SecretStore(rank, size, len(_stores), timeout))
+        try:
+            dist.init_process_group(NAME, timeout=timeout, world_size=size, rank=rank, store=store)
+        except BaseException:
+            store.close()
+            raise
+        cast(Group, dist.group.WORLD).on_shutdown = store.close
 
 
 def place() -> dict[str, Any]:
@@ -135,7 +141,6 @@ class _NoStore(Store):
 
 
 _no_store = _NoStore()
-"""PyTorch holds only the native half of a store, so the Python half is kept alive here."""
 
 
 def _rendezvous(url: str, **_: object) -> Iterator[tuple[Store, int, int]]:

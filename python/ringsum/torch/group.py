@@ -70,6 +70,7 @@ class Group(dist.ProcessGroup):
         self.ring, self.job, self.ring_name, self._names = ring, job, ring_name, names
         self.collectives = Collectives(ring, timeout=timeout)
         self.subgroups = itertools.count(1)
+        self.on_shutdown: Callable[[], None] = lambda: None
         self._name = ""
 
     @property
@@ -92,6 +93,7 @@ class Group(dist.ProcessGroup):
 
     def shutdown(self) -> None:
         self.ring.close()
+        self.on_shutdown()
 
     @_collective
     def barrier(self, opts: Any = None) -> list[Tensor]:

@@ -55,14 +55,14 @@ impl Node {
 
     /// Waits a moment for the store. A worker that has failed or ended closes nothing.
     pub fn note_closing(&self, finished: bool, is_sure: bool) {
-        let (view, round, commit) = {
+        let (view, round, commit, is_leaving) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
                 return;
             }
             let consensus = worker.consensus();
             let commit = consensus.rank().map(|_| consensus.last_commit());
-            (consensus.view().clone(), worker.latest().round, commit)
+            (consensus.view().clone(), worker.latest().round, commit, consensus.is_leaving())
         };
         let run = view.run;
         // A launcher's rank runs one script from start to end, and what it joins next is a later
@@ -90,6 +90,9 @@ impl Node {
                 }
             };
             let trying = async {
+                if finished && commit.is_some() && !is_leaving {
+                    _ = node.registry.show_addresses(&view).await;
+                }
                 for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
                     if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
                         break;

@@ -76,7 +76,7 @@ impl Client {
         let cluster = response.header.map_or(0, |header| header.cluster_id);
         let (created, writes) = (found.create_revision as u64, found.version as u64);
         let serial = Serial { cluster, created, writes };
-        let entry = Entry { version, serial, value: Some(value.to_vec()) };
+        let entry = Entry { version, serial, value: Some(seal::decrypt(&self.secret, value)) };
         Ok(if ours.is_some() { Found::Ours(entry) } else { Found::Unverified(entry) })
     }
 
@@ -113,6 +113,10 @@ impl Client {
 
     pub fn usage(&self) -> Option<Usage> {
         *self.processes.usage.lock()
+    }
+
+    pub fn encrypt(&self, value: &[u8]) -> Vec<u8> {
+        seal::encrypt(&self.secret, value)
     }
 
     pub fn lacks_metrics(&self) -> bool {

@@ -1,11 +1,24 @@
 //! The form of a value in etcd: its version, the value, and a signature from the job's secret.
 //!
-//! Others may share the etcd. They can read a job's values, delete them or put old ones back, but
-//! cannot forge one, or move one to another key.
+//! Others may share the etcd. They can delete a job's values or put old ones back, but cannot read
+//! one that is encrypted, forge one, or move one to another key.
 
 use ringsum_secure::{SIGNATURE_LEN, Secret};
 
 use crate::Write;
+
+/// Begins an encrypted value. No earlier release's value does, since postcard has no such number.
+const ENCRYPTED: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffencrypted";
+
+pub(super) fn encrypt(secret: &Secret, value: &[u8]) -> Vec<u8> {
+    [ENCRYPTED, &secret.encrypt(value)].concat()
+}
+
+/// A value that is not encrypted, or not with this secret, is returned as it is.
+pub(super) fn decrypt(secret: &Secret, value: &[u8]) -> Vec<u8> {
+    let decrypted = value.strip_prefix(ENCRYPTED).and_then(|rest| secret.decrypt(rest));
+    decrypted.unwrap_or_else(|| value.to_vec())
+}
 
 pub(super) fn seal(secret: &Secret, write: &Write) -> Vec<u8> {
     // The version leads, big-endian, so that etcd can test it by comparing bytes.
@@ -36,6 +49,16 @@ fn signed_bytes(key: &str, body: &[u8]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_its_own_secret_decrypts_a_value_and_one_in_the_clear_is_still_read() {
+        let [secret, other] = ["secret", "other"].map(|it| Secret::new(Some(it)));
+        let encrypted = encrypt(&secret, b"members");
+        assert!(!encrypted.windows(7).any(|part| part == b"members"));
+        assert_eq!(decrypt(&secret, &encrypted), b"members");
+        assert_eq!(decrypt(&other, &encrypted), encrypted);
+        assert_eq!(decrypt(&secret, b"members"), b"members");
+    }
 
     #[test]
     fn a_value_that_is_altered_cut_short_or_moved_does_not_unseal() {

@@ -30,7 +30,7 @@ def status(
     ] = False,
     listen: Annotated[
         str,
-        typer.Option(metavar="HOST:PORT", help="For --serve. Beyond loopback it has a password."),
+        typer.Option(metavar="HOST:PORT", help="For --serve. It prints its password."),
     ] = "127.0.0.1:7401",
 ) -> None:
     """Show a job's ring, its pace, and who holds it up. The secret comes from RINGSUM_SECRET.
@@ -74,8 +74,7 @@ def _serve(observer: Observer, listen: str) -> NoReturn:
         raise typer.BadParameter(f"{listen}: {error}", param_hint="--listen") from None
     threading.Thread(target=server.serve_forever, daemon=True).start()
     typer.echo(f"serving {server.url}")
-    if server.password:
-        typer.echo(f"user {USER}, password {server.password}")
+    typer.echo(f"user {USER}, password {server.password}")
     while True:
         time.sleep(LOOK_EVERY_SECONDS)
         monitor.look()

@@ -38,7 +38,7 @@ class Server(ThreadingHTTPServer):
                 f"beyond loopback it needs a RINGSUM_SECRET of {_core.SHORTEST_SECRET} characters "
                 "or more, from which its password is made"
             )
-        self.password = None if self.is_private else tag("the status page", secret)[:32]
+        self.password = tag("the status page", secret)[:32]
         super().__init__((str(address), port), _Handler)
         self.monitor = monitor
         self.metrics = CollectorRegistry()
@@ -76,7 +76,7 @@ class _Handler(BaseHTTPRequestHandler):
     def _has_the_password(self) -> bool:
         wanted = b"Basic " + base64.b64encode(f"{USER}:{self.server.password}".encode())
         given = self.headers.get("Authorization", "").encode()
-        return self.server.password is None or hmac.compare_digest(given, wanted)
+        return hmac.compare_digest(given, wanted)
 
     def _send(self, body: bytes, kind: str) -> None:
         self.send_response(HTTPStatus.OK)

@@ -208,8 +208,9 @@ def test_rounds_that_sum_nothing_are_not_taken_for_steps(job: Job) -> None:
 def test_skipped_batches_are_called_lost_only_if_nobody_repeats_them(
     job: Job, repeats_work: bool
 ) -> None:
-    rings = job.found(3, straggler_wait=0.05, min_workers=2, repeats_work=repeats_work)
-    for _ in range(7):
+    rings = job.found(3, straggler_wait=0.5, min_workers=2, repeats_work=repeats_work)
+    job.step(rings)
+    for _ in range(6):
         job.each(rings[:2], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
     observer = Observer(job.coordinator.url, "default")
     status = look_until(observer, lambda status: status.metrics.step == 7)

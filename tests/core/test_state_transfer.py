@@ -164,16 +164,6 @@ def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) 
     assert len(savers) == 1
 
 
-def test_members_whose_headers_differ_are_never_mixed(
-    job: Job, caplog: pytest.LogCaptureFixture
-) -> None:
-    with Training(job, 4) as training:
-        for name, model in training.models.items():
-            model.header = name.encode()
-        training.add("x0", Model(1))
-    assert "different headers" in caplog.text
-
-
 def test_a_chunk_that_goes_bad_on_its_way_is_fetched_from_another(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -200,9 +200,10 @@ impl Store {
     ///
     /// `Ok(false)` means that it was never written. After an error the outcome is unknown.
     pub async fn swap(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
+        check_size(key, value)?;
         match &self.client {
-            Client::Embedded(_) => self.swap_in_clear(key, version, value).await,
-            Client::Etcd(client) => self.swap_in_clear(key, version, &client.encrypt(value)).await,
+            Client::Embedded(_) => self.write(key, version, value).await,
+            Client::Etcd(client) => self.write(key, version, &client.encrypt(value)).await,
         }
     }
 
@@ -213,12 +214,11 @@ impl Store {
         version: u64,
         value: &[u8],
     ) -> Result<bool, StoreError> {
-        if value.len() > VALUE_LIMIT_BYTES {
-            return Err(StoreError::Denied(format!(
-                "{key} would hold {} bytes, and the store's limit is {VALUE_LIMIT_BYTES}",
-                value.len()
-            )));
-        }
+        check_size(key, value)?;
+        self.write(key, version, value).await
+    }
+
+    async fn write(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
         let write = Write {
             key: key.to_owned(),
             over: version,
@@ -237,6 +237,15 @@ impl Store {
             return Ok(true);
         }
         Err(StoreError::Unreachable(format!("{} lost its answer to a write of {key}", self.url)))
+    }
+}
+
+fn check_size(key: &str, value: &[u8]) -> Result<(), StoreError> {
+    match value.len() {
+        ..=VALUE_LIMIT_BYTES => Ok(()),
+        bytes => Err(StoreError::Denied(format!(
+            "{key} would hold {bytes} bytes, and the store's limit is {VALUE_LIMIT_BYTES}"
+        ))),
     }
 }
 

@@ -20,7 +20,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 )))
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: gpu-build gpu-emulated kernel job-promises agents slurm sick
+.PHONY: gpu-build job-promises agents slurm sick
 .PHONY: python-packages extension rust-test-programs rust-timed-tests rust-untimed-tests
 
 # A release build, in .venv.
@@ -107,32 +107,13 @@ agents: everything
 bench-checkpoints: everything
 	$(PYTHON) -m benchmarks.checkpoints $(OPTIONS)
 
-# After a change to crates/gpu/kernel. An old NVRTC's PTX suits every driver from its own on.
-kernel: toolchain
-	$(PYTHON) -m pip install --quiet --upgrade --target build/nvrtc nvidia-cuda-nvrtc-cu12==12.1.105
-	$(PYTHON) crates/gpu/kernel/compile.py build/nvrtc/nvidia/cuda_nvrtc/lib/libnvrtc.so.12
-
-# The codec on the emulated device: more seeds, and the tests that were written for the CPU's.
-gpu-emulated: everything
-	SEEDS=2000 cargo test --release -p ringsum-gpu
-	mkdir -p build/driver
-	c++ -shared -fPIC -O1 -U_FORTIFY_SOURCE -ffp-contract=off -fno-strict-aliasing \
-		crates/gpu/tests/driver.cpp -o build/driver/libcuda.so
-	LD_LIBRARY_PATH=$(CURDIR)/build/driver RINGSUM_TEST_ON_CUDA=1 cargo test --release -p ringsum-gpu
-	$(PYTHON) -m pytest -m long tests/pytorch/test_parity.py
-	RINGSUM_SIMULATED_DEVICE=1e10 RINGSUM_GPU_CODEC=cache $(PYTHON) -m pytest -n $(TEST_JOBS) \
-		tests/job/test_job_*faults.py tests/replicas/test_replica_faults.py \
-		tests/replicas/test_replica_parity.py tests/pytorch/test_lockstep_faults.py
-
 # All that scripts/try-gpu needs compiled, which can be copied to a machine without Rust.
 gpu-build: toolchain
 	rm -rf build/gpu
 	.venv/bin/maturin build --release --strip --out build/gpu
-	strip -o build/gpu/same_bits $$(cargo test --release -p ringsum-gpu --test same_bits --no-run \
-		--message-format json-render-diagnostics | grep -oP '"executable":"\K[^"]+')
 
-# Needs a CUDA device with 80 GB, and 64 GB of host memory. Under eight minutes, once built.
-gpu: everything gpu-build
+# The tests that need a CUDA device. Under five minutes, once built.
+gpu: everything
 	scripts/try-gpu
 
 speech: everything

@@ -98,3 +98,21 @@ So the goal of one core-second is likely to be missed by a little. Larger chunks
 - **Nothing has run on a GPU:** twelve requests got no machine. Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
 
 Two launches of a `Job`, with the switch on and off, at first differed. The device was innocent: 6 to 11 idle rounds came before the first step, and each advanced the rotations' seed. They no longer do.
+
+## Taken out
+
+The codec was then rewritten, with two accounts and tiles that carry their own scales. The kernel gave the old bits, so no worker could use it.
+
+| option | why not |
+|---|---|
+| Keep the old codec beside the new one, for GPUs | A ring's members must have one codec, and the old one has the wrong answers that the rewrite removes. |
+| Keep the driver and the bindings, and leave the kernel out | About 1,500 lines that nothing calls or tests, in the files that the rewrite changes most. |
+| **Remove all of it in one commit** | Chosen. `RINGSUM_GPU_CODEC` logs a warning, and the CPU does the work. |
+
+Commit 366eaa30 has the whole of it, and `git show 366eaa30:crates/gpu/src/cuda.rs` gives any file. For a port:
+
+| at 366eaa30 | state |
+|---|---|
+| `crates/gpu/src/{cuda,device,emulated,gpu,lane,tensor}.rs`, `build.rs`, `tests/driver.cpp`, `kernel/{compile.py,lanes.h}` | The driver, its stand-in and the emulation know nothing of the arithmetic. |
+| `crates/python/src/gpu.rs`, `backend/{gpus.rs,shares/lending.rs}`, `torch/bridges/coding.py`, `replicas/gpus.py`, `tests/gpu`, `tests/job/test_job_gpu_codec.py`, `benchmarks/pytorch/gpu_codec.py` | The same. Reverting the commit "Take the GPU codec out of the build" restores them, with their hooks in the runtime. |
+| The rest of `crates/gpu`, and `crates/codec/src/offload` | To be written again: one thread block for each 64 × 64 tile, with the second account cached beside the residual. |

@@ -68,8 +68,6 @@ def simulated_device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyP
     """Its copies are slow, so that whatever fails to wait for one is sure to be early."""
     if request.node.get_closest_marker("simulated_device"):
         monkeypatch.setenv("RINGSUM_SIMULATED_DEVICE", "1e9,0.002")
-    if request.node.get_closest_marker("gpu_codec"):
-        monkeypatch.setenv("RINGSUM_GPU_CODEC", "cache")
 
 
 @pytest.fixture(autouse=True)

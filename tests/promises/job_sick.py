@@ -1,4 +1,4 @@
-"""The check of `Job` where machines stay sick, with many micro-batches, spikes and mixed codecs."""
+"""The check of `Job` where machines stay sick, with many micro-batches, spikes and some devices."""
 
 import random
 
@@ -9,7 +9,7 @@ from job.faults import LASTING
 
 
 def draw(seed):
-    """Each life of a worker picks anew from `codecs`. None stands for a model on the CPU."""
+    """Each life of a worker picks anew from `on_device` whether it has a simulated device."""
     pick = random.Random(f"sick {seed}").choice
     case = pick([job, job, job, job_replicas]).draw(seed)
     case["settings"]["straggler_wait"] = pick(["auto"] * 4 + [0.2, "inf"])
@@ -22,6 +22,6 @@ def draw(seed):
         gan=pick([True] + [False] * 5),
         width=pick([8, 200, 200]),
         spikes=pick([0, 1e5]),
-        codecs=pick([[None], [None, "off", "stream", "cache"]]),
+        on_device=pick([[False], [False, True, True, True]]),
         faults=[*case["faults"], *LASTING],
     )

@@ -15,11 +15,7 @@ torch.set_num_threads(1)
 HERE = Path(__file__).parent
 NEEDS_GPU = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no CUDA device")
 SIMULATED = pytest.param("cpu", id="simulated", marks=pytest.mark.simulated_device)
-CODING = [
-    pytest.param("cpu", id="simulated-codec", marks=[*SIMULATED.marks, pytest.mark.gpu_codec]),
-    pytest.param("cuda", id="cuda-codec", marks=[NEEDS_GPU, pytest.mark.gpu_codec]),
-]
-DEVICES = ["cpu", SIMULATED, pytest.param("cuda", marks=NEEDS_GPU), *CODING]
+DEVICES = ["cpu", SIMULATED, pytest.param("cuda", marks=NEEDS_GPU)]
 
 
 def command(script, *arguments):

@@ -9,11 +9,9 @@ from launching import NEEDS_GPU, assert_identical, run
 from parity_cases import CASES, WORKERS
 
 pytestmark = pytest.mark.filterwarnings("ignore:Validating sparse tensor")
-CODED = pytest.param("simulated-codec", marks=pytest.mark.long)
-ON_CUDA = [pytest.param(each, marks=NEEDS_GPU) for each in ("cuda", "cuda-codec")]
 
 
-@pytest.fixture(scope="module", params=["cpu", "simulated", CODED, *ON_CUDA])
+@pytest.fixture(scope="module", params=["cpu", "simulated", pytest.param("cuda", marks=NEEDS_GPU)])
 def results(request, tmp_path_factory):
     """One job trains every case, however many processes pytest spreads the tests over."""
     base = tmp_path_factory.getbasetemp()
@@ -25,7 +23,6 @@ def results(request, tmp_path_factory):
             directory.mkdir()
             device = "cuda" if "cuda" in request.param else "cpu"
             env = {"RINGSUM_SIMULATED_DEVICE": "1e9,0.002" if "simulated" in request.param else ""}
-            env["RINGSUM_GPU_CODEC"] = "stream" if "codec" in request.param else "off"
             run(WORKERS, "parity_cases.py", directory, device, **env)
     return lambda case, mode: [
         torch.load(directory / f"{case}-{mode}-{rank}.pt") for rank in range(WORKERS)

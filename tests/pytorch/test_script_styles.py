@@ -5,7 +5,7 @@ import copy
 import pytest
 import ringsum
 import torch
-from launching import CODING, DEVICES, assert_identical
+from launching import DEVICES, assert_identical
 from ringsum.torch import Unsupported
 from ringsum.torch.bridges.cuda import CudaDevice
 from torch import nn
@@ -114,7 +114,7 @@ def test_a_view_of_a_gradient_that_was_taken_once_shows_every_average(job, wrap,
     job.each(range(2), train)
 
 
-@pytest.mark.parametrize("device", [each for each in DEVICES if each not in CODING])
+@pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("sets_to_none", [True, False])
 def test_an_average_is_not_copied_when_the_script_has_no_view(
     wrap, device, sets_to_none, monkeypatch

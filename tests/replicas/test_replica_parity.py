@@ -21,9 +21,8 @@ SIZES = os.environ.get("REPLICA_SIZES", "2,2")
         ("cpu", SIZES, ALL),
         ("cpu", "1,3", ["whole"]),
         pytest.param("cuda", "2,2", ALL, marks=NEEDS_GPU),
-        pytest.param("cuda", "2,2", ALL, marks=[NEEDS_GPU, pytest.mark.gpu_codec]),
     ],
-    ids=["alike", "of different sizes", "cuda", "cuda-codec"],
+    ids=["alike", "of different sizes", "cuda"],
 )
 def test_gradients_and_weights_match_ddp_and_hsdp(tmp_path, device, sizes, layouts):
     counts = [*map(int, sizes.split(","))]

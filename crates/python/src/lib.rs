@@ -9,7 +9,6 @@ mod coordinator;
 mod desk;
 mod digest;
 mod fork;
-mod gpu;
 mod job;
 mod lending;
 mod observer;
@@ -54,9 +53,6 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<shares::Shares>()?;
     module.add_class::<collector::Bucket>()?;
     module.add_class::<collector::Collector>()?;
-    module.add_class::<gpu::Device>()?;
-    module.add_class::<gpu::Gpus>()?;
-    module.add_class::<gpu::GpuTensor>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;

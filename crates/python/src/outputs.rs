@@ -8,7 +8,6 @@ use ringsum::{Destination, Piece};
 
 use crate::arrays::{Borrowed, dtype};
 use crate::caller::to_python;
-use crate::gpu::gpu_tensor;
 use crate::ring::Ring;
 
 #[pyclass(frozen)]
@@ -40,14 +39,10 @@ impl Outputs {
         Ok(uploads.map(UploadQueue))
     }
 
-    fn write_to(&self, tensor: usize, memory: Bound<'_, PyAny>) -> PyResult<()> {
+    fn write_to(&self, tensor: usize, memory: Bound<'_, PyUntypedArray>) -> PyResult<()> {
         let len = self.ring().layout().tensor_values(tensor).len();
-        let destination = match gpu_tensor(&memory, len) {
-            Some(memory) => Destination::Gpu(memory),
-            None => Borrowed::writable(memory.cast_into()?, len)
-                .map(|it| Destination::Memory(it.dtype, it))?,
-        };
-        self.ring().outputs().divert(tensor, destination);
+        let memory = Borrowed::writable(memory, len)?;
+        self.ring().outputs().divert(tensor, Destination::Memory(memory.dtype, memory));
         Ok(())
     }
 

@@ -19,7 +19,6 @@ use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
-use crate::gpu::gpu_tensor;
 use crate::record::Recorder;
 use crate::timeline::{RawEvent, raw_events};
 
@@ -427,10 +426,7 @@ impl Ring {
         factor: f32,
     ) -> PyResult<(usize, Gradient)> {
         let len = self.ring.layout().tensor_values(tensor).len();
-        match gpu_tensor(&values, len) {
-            Some(values) => Ok((tensor, Arc::new(ringsum_gpu::Gradient::new(values, factor)))),
-            None => Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor))),
-        }
+        Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor)))
     }
 
     fn raw(

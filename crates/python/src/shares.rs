@@ -46,7 +46,7 @@ pub fn memory_file() -> PyResult<RawFd> {
     Ok(ringsum::memory_file()?.into_raw_fd())
 }
 
-pub fn own(socket: RawFd) -> OwnedFd {
+fn own(socket: RawFd) -> OwnedFd {
     // SAFETY: Python has detached it from its socket object.
     unsafe { OwnedFd::from_raw_fd(socket) }
 }

@@ -5,11 +5,9 @@ use std::io;
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use ringsum_gpu::Pinned;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 
@@ -35,8 +33,6 @@ pub struct Floats {
     len: usize,
     /// Of those that are [`Floats::shareable`].
     file: Option<File>,
-    /// For the GPUs that copy to and from them.
-    pub(crate) pinned: OnceLock<Vec<Pinned>>,
 }
 
 impl Floats {
@@ -135,7 +131,7 @@ impl Floats {
         let start =
             unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, READ_WRITE, MapFlags::PRIVATE) }?
                 as usize;
-        Ok(Self { reserved: start..start + bytes, len, file: None, pinned: OnceLock::new() })
+        Ok(Self { reserved: start..start + bytes, len, file: None })
     }
 
     /// A kernel that does not know the advice costs speed, and nothing else.
@@ -182,7 +178,6 @@ impl Floats {
 
 impl Drop for Floats {
     fn drop(&mut self) {
-        self.pinned.take();
         // SAFETY: the addresses are ours, and no slice of them outlives us.
         _ = unsafe { munmap(self.reserved.start as *mut _, self.reserved.len()) };
     }

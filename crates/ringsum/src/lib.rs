@@ -47,8 +47,7 @@ mod turns;
 mod watchdog;
 
 pub use backend::{
-    Borrowed, Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, lend,
-    serve,
+    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};

@@ -14,7 +14,7 @@ from ringsum import _core
 
 BFLOAT16 = np.dtype([("bfloat16", "V2")])
 """Stands in for the type that NumPy lacks."""
-Memory = NDArray[Any] | _core.GpuTensor
+Memory = NDArray[Any]
 
 
 class Piece(NamedTuple):

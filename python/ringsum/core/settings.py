@@ -1,5 +1,6 @@
 """Fills in `join`'s arguments from the environment and the defaults, and checks them."""
 
+import logging
 import math
 import os
 import socket
@@ -18,6 +19,8 @@ from ringsum.core.widths import (
     bits_for,
     narrows_first_hops,
 )
+
+logger = logging.getLogger("ringsum")
 
 _YES, _NO = ("1", "true", "yes", "on"), ("0", "false", "no", "off")
 
@@ -123,6 +126,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
             "ringsum.replicas.DataParallel and Job can train so. For ddp_hook and the ringsum "
             "backend, give `ringsum run` --group job: see docs/replicas.md"
         )
+    _warn_of_gpu_codec()
     said = {
         key: setting(key, parse)
         for key, parse in (("name", str), ("rank", _whole), ("workers", _whole))
@@ -200,6 +204,16 @@ def resolve_width(given: Mapping[str, Any]) -> tuple[int, float | None]:
     except ValueError as error:
         raise SettingError(f"{key} cannot be {value!r}: {error}") from None
     return bits_for(float(value)), float(value)
+
+
+def _warn_of_gpu_codec() -> None:
+    word = os.environ.get("RINGSUM_GPU_CODEC", "").strip().lower()
+    if word and word not in _NO:
+        logger.warning(
+            "RINGSUM_GPU_CODEC=%s has no effect: this release has no GPU kernel for its codec, "
+            "so the CPU compresses the gradients. Unset it, and see docs/gpu.md",
+            word,
+        )
 
 
 def _wait(value: str | float) -> float | None:

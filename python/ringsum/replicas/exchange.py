@@ -15,7 +15,7 @@ from ringsum.core.settings import resolve
 from ringsum.core.step import Array, Step
 from ringsum.replicas import layout, place
 from ringsum.replicas.collectives import ReplicaCollectives, process_name
-from ringsum.replicas.gpus import gradients_of
+from ringsum.replicas.gradients import Gradients
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.starting import start_alike
@@ -59,7 +59,7 @@ class ReplicaExchange:
 
         self.processes = processes = Processes(resolved.name, self._place, resolved.patience)
         try:
-            self._gradients = gradients_of(processes, self._by_name)
+            self._gradients = Gradients(processes, self._by_name)
             if state := settings.get("state"):
                 start_alike(processes, state, module)
             shares = state and Shares(processes, state, self._layout.common_bytes(state))

@@ -83,7 +83,8 @@ class Gradients:
         """On the first process, which joins the job for them all."""
         stand_ins = dict(zip(self._names, self._stand_ins, strict=True))
         self._real = Exchange(module, stand_ins, metadata_sizes, quorum_timeout, settings)
-        self._share_work()
+        self._real.use_bridge(HostBridge)
+        self._shares.work_for(self._real.ring._core, self._reach)
         return self._real
 
     def open(self) -> list[int]:
@@ -157,17 +158,10 @@ class Gradients:
                 or (sharers and sharers[gradient.untyped_storage().data_ptr()] > 1)
             ):
                 gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
-            self._fetch(index, private.local(gradient))
+            copy(self._own_averages[index], private.local(gradient))
             averages[parameter] = gradient
         self._summing.wait_for_copies()
         return averages
-
-    def _share_work(self) -> None:
-        self._real.use_bridge(HostBridge)
-        self._shares.work_for(self._real.ring._core, self._reach)
-
-    def _fetch(self, index: int, gradient: Tensor) -> None:
-        copy(self._own_averages[index], gradient)
 
     def _follow_freezing(self) -> list[Any]:
         for stand_in, parameter in zip(self._stand_ins, self._parameters, strict=True):

@@ -43,7 +43,7 @@ class Summing:
         self,
         processes: Processes,
         turns: "Turns",
-        memory: Tensor | None,
+        memory: Tensor,
         sums: Tensor,
         parameter: Tensor,
     ) -> None:
@@ -60,9 +60,8 @@ class Summing:
         """None on the CPU. Made on first use, since a script may move its model after wrapping."""
         if (device := self._parameter.device).type != "cuda":
             return None
-        if self._memory is not None:
-            self._pinner = CudaDevice(device)
-            self._pinner.pin(self._memory)  # So that a copy takes no core.
+        self._pinner = CudaDevice(device)
+        self._pinner.pin(self._memory)  # So that a copy takes no core.
         return torch.cuda.Stream(device)
 
     def slot(self, number: int, parameter: Tensor, start: int) -> Slot:
@@ -124,10 +123,7 @@ class Summing:
             staged = shaped(self._staging[slot.start - first :], slot.total)
             staged.zero_() if gradient is None else _scale(gradient, factor, staged)
         dist.all_reduce(summed := self._staging[:values], group=self.group)
-        self._keep(bucket, summed)
-
-    def _keep(self, bucket: Bucket, summed: Tensor) -> None:
-        shared = shaped(self._sums[bucket[0].start :], summed)
+        shared = shaped(self._sums[first:], summed)
         copy(summed.view(self._size, -1)[self._rank], shared.view(self._size, -1)[self._rank])
 
     @contextmanager

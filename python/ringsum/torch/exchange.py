@@ -31,7 +31,6 @@ from ringsum.core.step import Array, Step
 from ringsum.core.widths import TRAINING_TUNING
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
-from ringsum.torch.bridges import coding
 from ringsum.torch.bridges.base import Bridge, Event
 from ringsum.torch.bridges.cuda import CudaDevice
 from ringsum.torch.bridges.device import DeviceBridge
@@ -155,8 +154,6 @@ class Exchange:
         device = CudaDevice(place) if place.type == "cuda" else SimulatedDevice.from_environment()
         if device is None:
             return HostBridge(self._outputs)
-        if codec := coding.open_device(place):
-            return coding.CodingBridge(self._outputs, device, coding.use(self.ring, codec))
         return DeviceBridge(self._outputs, device, self._values)
 
     def use_bridge(self, make: Callable[[Outputs], Bridge]) -> None:
@@ -387,9 +384,7 @@ class Exchange:
         if gradients is self.foreseen:
             self.foreseen = {}
             return
-        private.set_gradients(
-            self._names, gradients, self.bridge.own_users, self.bridge.keeps_memory
-        )
+        private.set_gradients(self._names, gradients, self.bridge.own_users)
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step. Clipping would hide an infinity."""

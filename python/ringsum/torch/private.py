@@ -74,7 +74,6 @@ def set_gradients(
     parameters: Iterable[Tensor],
     gradients: Mapping[Tensor, Tensor],
     own_users: Callable[[Tensor], int],
-    keeps_memory: bool = False,
 ) -> None:
     """Keeps each `.grad` the same tensor, and in the same memory if the script has a view of that.
 
@@ -89,8 +88,7 @@ def set_gradients(
             continue
         storage = old.untyped_storage()
         if (
-            keeps_memory
-            or old._is_view()
+            old._is_view()
             or ((users := count(storage._cdata) - 1) > 1 and users > 1 + own_users(old))
             or (old.is_cpu and storage.is_shared())  # Another process may have a view of it.
         ):

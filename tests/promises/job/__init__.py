@@ -43,7 +43,7 @@ def draw(seed):
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
         width=8,
         spikes=0,
-        codecs=[None],
+        on_device=[False],
         processes=[],
         sharded=[],
         seconds=90,

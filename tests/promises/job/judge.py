@@ -33,7 +33,6 @@ def judge(case, records, verdict):
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
     conservation(of["got"], events, verdict)
     shares(line, verdict)
-    codecs(of["got"], verdict)
     spikes(case, line, verdict)
     named_spikes(case, line, verdict)
     endings(of, saved, events, verdict)
@@ -256,13 +255,6 @@ def shares(line, verdict):
         sizes = [len(own) for own in each.members.values()]
         has = dict(carried=each.carried, fewer=max(sizes) - min(sizes) > 1, late=each.late)
         verdict.counts["updates: " + ("+".join(key for key in has if has[key]) or "plain")] += 1
-
-
-def codecs(got, verdict):
-    used = defaultdict(set)
-    for each in (each for each in got if each.what == "update"):
-        used[each.id].add(each.codec in ("stream", "cache"))
-    verdict.counts["updates with mixed codecs"] += sum(len(each) > 1 for each in used.values())
 
 
 def spikes(case, line, verdict):

@@ -25,8 +25,8 @@ class Launch:
 
     def start(self, name):
         nemesis, host = self.nemesis, self.hosts[name]
-        codec = random.choice(nemesis.case.codecs)
-        device = dict(RINGSUM_GPU_CODEC=codec, RINGSUM_SIMULATED_DEVICE=1e10) if codec else {}
+        on_device = random.choice(nemesis.case.on_device)
+        device = dict(RINGSUM_SIMULATED_DEVICE=1e10) if on_device else {}
         gc.freeze()  # Or the worker's first collection takes seconds.
         self.process[name] = nemesis.crew.start(
             WORKER,

@@ -133,7 +133,7 @@ def residual():
 def circumstances():
     step = me.ring and me.ring.last_outcome
     late = [name for name in getattr(step, "skipped", ()) if name not in step.notes]
-    return dict(terms=terms, late=late, codec=os.getenv("RINGSUM_GPU_CODEC"))
+    return dict(terms=terms, late=late)
 
 
 def update(turn):

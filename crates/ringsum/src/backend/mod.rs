@@ -3,7 +3,6 @@
 mod body;
 mod deferred;
 mod discard;
-mod gpus;
 mod holdbacks;
 mod keeper;
 mod outputs;
@@ -15,9 +14,8 @@ mod steady;
 mod upload_queue;
 mod workspace;
 
-pub use gpus::Gpus;
 pub use outputs::{Destination, Outputs, Writable};
 pub use result::StepResult;
-pub use shares::{Borrowed, Shares, lend, serve};
+pub use shares::{Shares, serve};
 pub use upload_queue::{Piece, UploadQueue};
 pub use workspace::{Gradient, Readable, Sums, Workspace};

@@ -23,7 +23,7 @@ use super::requests::Requests;
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
-use super::{Destination, Outputs, StepResult, body, gpus};
+use super::{Destination, Outputs, StepResult, body};
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::report::Turn;
@@ -43,16 +43,7 @@ const BYTES_PER_TENSOR: usize = 64;
 pub type Gradient = Arc<dyn Readable>;
 
 pub trait Readable: Send + Sync {
-    /// Values on a GPU are fetched for this.
     fn source(&self) -> Source<'_>;
-
-    fn on_gpu(&self) -> Option<&ringsum_gpu::Gradient> {
-        None
-    }
-
-    fn value_count(&self) -> usize {
-        self.on_gpu().map_or_else(|| self.source().value_count(), |it| it.tensor.value_count())
-    }
 }
 
 impl Readable for Vec<f32> {
@@ -217,16 +208,12 @@ impl Workspace {
         unnamed.filter_map(|it| Some((it, it.file()?))).chain(self.residual.regions()).collect()
     }
 
-    fn encode_here(
-        &self,
-        mut job: Encode<'_>,
-        gradients: &[Option<Gradient>],
-    ) -> Result<ringsum_codec::Encoded, BadValue> {
+    fn encode_here(&self, mut job: Encode<'_>) -> Result<ringsum_codec::Encoded, BadValue> {
         let values = self.codec.layout().values(job.blocks.clone());
         if self.overflows < MOST_OVERFLOWS
             && let Some((residual, checksum)) = self.residual.unchecked_values(values.clone())
             && let first_try = (Encode { residual, ..job.reborrow() })
-            && let Ok(encoded) = gpus::encode(&self.codec, first_try, gradients, Some(checksum))
+            && let Some(encoded) = self.codec.encode_checking(first_try, checksum)
         {
             return Ok(encoded);
         }
@@ -240,7 +227,7 @@ impl Workspace {
             job.holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
         }
         let job = Encode { residual: &residual, ..job };
-        gpus::encode(&self.codec, job, gradients, None).map_err(|bad| BadValue {
+        self.codec.encode(job).map_err(|bad| BadValue {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
         })
@@ -416,8 +403,7 @@ impl Backend for Workspace {
             extra_bits: hop.extra_bits,
             bytes: body::message(child.body()),
         });
-        let on_host = gradients.iter().map(|it| it.as_deref().filter(|it| it.on_gpu().is_none()));
-        let sources = on_host.map(|gradient| gradient.map(Readable::source));
+        let sources = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
         let (sources, children) = (Few::from_iter(sources), Few::from_iter(messages));
         let (prefix, message) = body::begin(body);
         if gradients.iter().all(Option::is_none)
@@ -444,15 +430,8 @@ impl Backend for Workspace {
         let is_result =
             chunk.route.parent.is_none() && children.len() == chunk.route.children.len();
         let delivered = is_result.then(|| self.encode_and_deliver(job.reborrow())).flatten();
-        let encoded = match self.outputs.gpus.get() {
-            _ if delivered.is_some() => delivered,
-            Some(gpus) => {
-                gpus.pin(self.residual.regions());
-                None
-            }
-            None => self.encode_elsewhere(&mut job),
-        };
-        let encoded = encoded.map_or_else(|| self.encode_here(job, gradients), Ok)?;
+        let encoded = delivered.or_else(|| self.encode_elsewhere(&mut job));
+        let encoded = encoded.map_or_else(|| self.encode_here(job), Ok)?;
         self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
         let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
         Ok(Encoded { checksum: encoded.checksum, body })

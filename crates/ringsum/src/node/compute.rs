@@ -29,9 +29,6 @@ const LIGHT_BURST: Duration = Duration::from_millis(10);
 const BACKLOG_VALUES: usize = 1 << 19;
 /// A model smaller than this for each thread would never keep them busy.
 const VALUES_PER_THREAD: usize = 1 << 22;
-/// These mostly sleep, while their kernels wait for a gap between those of the backward pass.
-const MOST_GPU_THREADS: usize = 16;
-const VALUES_PER_GPU_THREAD: usize = 1 << 20;
 /// More than this slow a step that overlaps its backward pass: journal/threads-lanes-and-empty-chunks.md.
 const MOST_THREADS: usize = 8;
 /// Up to so much of a result, one network thread sends and receives it in a short time.
@@ -70,7 +67,7 @@ fn threads_of(processes: usize, cores: usize, config: &Config, layout: &Layout) 
 impl Node {
     /// Wakes a compute thread if there is work and none is awake, or if those that are fall behind.
     pub(super) fn hand_out_work(&self, state: &mut MutexGuard<'_, State>) {
-        if self.compute_threads == 0 && !self.has_gpus() {
+        if self.compute_threads == 0 {
             while self.compute_once(state) {}
         } else {
             self.wake_if_behind(state);
@@ -79,9 +76,7 @@ impl Node {
 
     fn wake_if_behind(&self, state: &mut State) {
         let jobs = state.worker.jobs_due();
-        // A thread that waits for a GPU counts as awake, and is no reason to keep a job waiting.
-        let backlog = if self.has_gpus() { 1 } else { BACKLOG_VALUES };
-        let behind = jobs > 0 && jobs * self.job_values(state) >= state.computing * backlog;
+        let behind = jobs > 0 && jobs * self.job_values(state) >= state.computing * BACKLOG_VALUES;
         if behind && self.work.notify_one() {
             state.computing += 1;
         }
@@ -96,7 +91,7 @@ impl Node {
         self.carry_out(state);
         let began = Instant::now();
         let is_light = state.computing == 0 && self.job_values(state) <= LIGHT_CHUNK_VALUES;
-        if is_light && !self.has_gpus() && began + LIGHT_BURST >= state.pitch_in_from {
+        if is_light && began + LIGHT_BURST >= state.pitch_in_from {
             _ = (0..LIGHT_JOBS)
                 .all(|_| self.job_values(state) <= LIGHT_CHUNK_VALUES && self.do_job(state));
             state.pitch_in_from =
@@ -119,23 +114,6 @@ impl Node {
         let cores = (cores() as f64 * reach) as usize;
         let threads = threads_of(shares.processes(), cores, &self.config, &self.layout);
         self.workspace.write().share_out(shares);
-        self.compute_with(threads);
-    }
-
-    /// So it is with GPUs. Returns how many threads to have, and how many may use each GPU at once.
-    pub fn gpu_threads(&self, gpus: usize) -> (usize, usize) {
-        let wanted = self.layout.buffer_len().div_ceil(VALUES_PER_GPU_THREAD);
-        let threads =
-            self.config.threads.unwrap_or(wanted.clamp(2, MOST_GPU_THREADS.max(4 * gpus)));
-        (threads, threads.min(MOST_GPU_THREADS.max(threads / gpus)))
-    }
-
-    /// Any job may then sleep for long, so only compute threads do jobs.
-    fn has_gpus(&self) -> bool {
-        self.outputs.gpus.get().is_some()
-    }
-
-    pub fn compute_with(&self, threads: usize) {
         self.start_computing(threads.saturating_sub(self.compute_threads));
     }
 

@@ -293,7 +293,7 @@ impl Drop for Alarm<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let error = "a thread of ringsum panicked; this is a bug, so please report it";
-            self.0.fail(Error::Failed(self.0.outputs.gpu_failure().unwrap_or(error.to_owned())));
+            self.0.fail(Error::Failed(error.to_owned()));
         }
     }
 }

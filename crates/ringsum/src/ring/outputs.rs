@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use ringsum_gpu::{Device, Fault, Gpu};
-
 use super::Ring;
 use crate::Error;
-use crate::backend::{Gpus, Outputs, Shares, UploadQueue, Writable};
+use crate::backend::{Outputs, Shares, UploadQueue, Writable};
 
 impl Ring {
     pub fn outputs(&self) -> &Outputs {
@@ -17,22 +15,6 @@ impl Ring {
     /// have `reach` times this one's cores.
     pub fn share_out(&self, shares: Arc<Shares>, reach: f64) {
         self.node.share_out(shares, reach);
-    }
-
-    /// Lets the caller's gradients and averages lie on these devices, for as long as the worker lives.
-    pub fn use_gpus(
-        &self,
-        devices: Vec<Arc<dyn Device>>,
-        caches_residual: bool,
-    ) -> Result<Vec<Arc<Gpu>>, Fault> {
-        if self.outputs().gpus.get().is_none() {
-            let (threads, lanes) = self.node.gpu_threads(devices.len());
-            let model = (self.node.workspace.read().codec.tables(), self.layout().buffer_len());
-            let gpus = Gpus::new(devices, model, lanes, caches_residual)?;
-            self.node.compute_with(threads);
-            _ = self.outputs().gpus.set(gpus);
-        }
-        Ok(self.outputs().gpus.wait().0.clone())
     }
 
     /// An upload queue in this memory, for [`Outputs::open`].
@@ -53,6 +35,6 @@ impl Ring {
         // SAFETY: only attempts with the caller's gradient decode to the outputs, and it has handed
         // in none since that step, which was decoded after the jobs of earlier attempts had ended.
         unsafe { result.decode(&self.node.config, self.outputs(), self.node.threads()) };
-        self.outputs().gpu_failure().map(Error::Failed).map_or(Ok(()), Err)
+        Ok(())
     }
 }

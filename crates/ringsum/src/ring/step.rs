@@ -81,7 +81,7 @@ impl Ring {
     }
 
     fn admit(&self, tensor: usize, gradient: &Gradient) {
-        assert_eq!(gradient.value_count(), self.layout().tensor_values(tensor).len());
+        assert_eq!(gradient.source().value_count(), self.layout().tensor_values(tensor).len());
         self.node.timeline.mark(Activity::Add { tensor });
     }
 

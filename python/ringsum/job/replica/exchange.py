@@ -16,7 +16,7 @@ from ringsum.job.notes import Flag, Note, joined
 from ringsum.job.recipe import Recipe
 from ringsum.job.replica.ring import ReplicaRing
 from ringsum.replicas import fsdp
-from ringsum.replicas.gpus import gradients_of
+from ringsum.replicas.gradients import Gradients
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import make_portable
 from ringsum.torch.autograd import GradientHooks
@@ -44,7 +44,7 @@ class ReplicaExchange:
         self._processes, self._sharded, self._recipe = processes, sharded, recipe
         self._real: Any = None
         self.foreseen = None
-        self._gradients = gradients_of(processes, recipe.parameters)
+        self._gradients = Gradients(processes, recipe.parameters)
         self.lacking = self._gradients.lacking
         self._hooks = GradientHooks(recipe.parameters.values(), self._on_gradient)
         self._arrived: set[int] | None = None

@@ -30,8 +30,6 @@ class Bridge(ABC):
 
     overwrites_gradients: bool
     """Whether a gradient's own memory can take its average, since the ring reads a copy."""
-    keeps_memory = False
-    """Whether an average is always copied into `.grad`, whose address a CUDA graph may hold."""
 
     def __init__(self, outputs: Outputs) -> None:
         self._outputs = outputs

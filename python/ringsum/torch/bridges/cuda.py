@@ -47,9 +47,6 @@ class CudaDevice(Device):
     def download(self, copies: Copies, after: Sequence[Event]) -> Event:
         return _copy(self._downloading, copies, after)
 
-    def gather(self, copies: Copies, after: Sequence[Event]) -> Event:
-        return _copy(self._downloading, copies, after)
-
     def upload(self, copies: Copies, after: Sequence[Event]) -> Event:
         return _copy(self._uploading, copies, after)
 

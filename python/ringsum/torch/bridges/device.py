@@ -58,10 +58,6 @@ class Device(ABC):
     @abstractmethod
     def upload(self, copies: Copies, after: Sequence[Event]) -> Event: ...
 
-    @abstractmethod
-    def gather(self, copies: Copies, after: Sequence[Event]) -> Event:
-        """Within the device, into contiguous memory."""
-
 
 @dataclass
 class _Average:

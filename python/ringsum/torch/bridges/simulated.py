@@ -54,9 +54,6 @@ class SimulatedDevice(Device):
 
     def download(self, copies: Copies, after: Sequence[Event]) -> Event:
         self._check_pinned(copies[0][1])
-        return self.gather(copies, after)
-
-    def gather(self, copies: Copies, after: Sequence[Event]) -> Event:
         return self._down.queue([(source.contiguous(), to) for source, to in copies], after)
 
     def upload(self, copies: Copies, after: Sequence[Event]) -> Event:

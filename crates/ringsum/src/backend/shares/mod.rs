@@ -6,7 +6,6 @@
 //! whose process has ended. A process that is stopped is waited for, until the replica kills it.
 //! See journal/shares.md.
 
-mod lending;
 mod line;
 mod request;
 mod server;
@@ -24,7 +23,6 @@ use ringsum_codec::{Codec, Encode, Encoded, Layout, Source};
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
-pub use self::lending::{Borrowed, lend};
 use self::line::Line;
 use self::request::{Attempt, DecodeJob, EncodeJob, EncodeReply, Request, Span};
 pub use self::server::serve;

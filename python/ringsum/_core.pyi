@@ -139,8 +139,7 @@ class RawStep:
     measures: list[list[float]]
     totals: list[float]
     error: float
-    widened: list[tuple[int, int]]
-    waiting_share: float
+    gradient_energy: float
     summary: tuple[float, float, int, float] | None
     outlier: tuple[int, float] | None
     tensors: list[tuple[int, list[float]]]
@@ -159,7 +158,6 @@ class Ring:
     def __init__(
         self, config: Config, callbacks: Access | None, cancel: Event | None = None
     ) -> None: ...
-    def compressed_values(self) -> int: ...
     def places(self) -> list[tuple[int, int]]: ...
     def sums(self) -> _Array: ...
     def can_read_in_place(self, values: object) -> bool: ...

@@ -21,6 +21,8 @@ pub trait Shape {
 
 #[derive(Clone)]
 pub struct Chunk {
+    /// Our own place in the ring, as routes count members.
+    pub rank: usize,
     pub route: Route,
     pub blocks: Range<usize>,
     pub tensors: Range<usize>,
@@ -94,6 +96,7 @@ impl Routing {
             let first_child = chunks.last().map_or(0, |last| last.children.end);
             let children = first_child..first_child + route.children.len();
             chunks.push(Chunk {
+                rank,
                 route,
                 values: shape.values(blocks.clone()),
                 blocks,
@@ -124,7 +127,7 @@ impl Routing {
         }
     }
 
-    /// The same routes, with the longer messages of a step that flushes some tensors.
+    /// The same routes, with the longer messages of a step that travels as float32.
     pub fn for_flush(&self, shape: &dyn Shape) -> Self {
         let mut routing = Self { is_flush: true, ..self.clone() };
         routing.chunks.iter_mut().for_each(|chunk| chunk.size(shape));

@@ -284,6 +284,7 @@ mod tests {
     /// How many chunks a member starts before any result is back, if each message has `bytes`.
     fn started(bytes: usize) -> usize {
         let chunk = |index: usize| Chunk {
+            rank: 0,
             route: Route { parent: Some(Hop { member: 1, extra_bits: 0 }), ..Route::default() },
             blocks: index..index + 1,
             tensors: 0..1,

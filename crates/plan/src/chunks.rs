@@ -14,6 +14,7 @@ const LARGEST_BYTES: usize = 64 << 10;
 const CHEAP_BYTES: usize = 8 << 10;
 /// Below this, a chunk costs more in framing and system calls than it gains.
 const SMALLEST_BYTES: usize = 2 << 10;
+const SAMPLED_BLOCKS: usize = 16;
 const SHORT_CHUNKS: usize = 16;
 const SHORTER_BY: usize = 8;
 
@@ -30,7 +31,8 @@ pub(crate) fn cut(
     ends_short: bool,
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
-    let usual = count(total_bytes, periods).min(block_count).max(1);
+    let block_bytes = typical_block_bytes(block_count, result_len);
+    let usual = count(total_bytes, block_bytes, periods).min(block_count).max(1);
     let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
     let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
     let usual_bytes = total_bytes - short * short_bytes;
@@ -58,13 +60,26 @@ fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.
-fn count(total_bytes: usize, periods: &[usize]) -> usize {
+fn count(total_bytes: usize, block_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
     let lap = periods.get(1).copied().unwrap_or(1);
     let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
     let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
+    // With more chunks than that, some would hold a large block and others next to nothing.
+    let most = most.min(total_bytes / block_bytes);
     let period = periods.iter().copied().rfind(|&period| period <= most).unwrap_or(1);
     wanted.next_multiple_of(period).min(most / period * period)
+}
+
+/// The size of the block in which a byte of the result lies, on average over a sample of bytes.
+fn typical_block_bytes(block_count: usize, result_len: &dyn Fn(Range<usize>) -> usize) -> usize {
+    let total_bytes = result_len(0..block_count);
+    let bytes_at = |sample: usize| {
+        let byte = total_bytes * (2 * sample + 1) / (2 * SAMPLED_BLOCKS);
+        let block = first(0..block_count, |block| result_len(0..block + 1) > byte);
+        result_len(block..block_count.min(block + 1))
+    };
+    ((0..SAMPLED_BLOCKS).map(bytes_at).sum::<usize>() / SAMPLED_BLOCKS).max(1)
 }
 
 /// The first number in `range` that passes a test which all later ones pass too, or its end.

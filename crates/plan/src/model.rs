@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use crate::{Hop, Plan, Route, Schedule};
 
-const BLOCK_VALUES: usize = 256;
-const SCALE_BYTES: usize = 2;
+/// One tile. A vector's blocks are that, and a matrix's are strips of several.
+const BLOCK_VALUES: usize = 64 * 64;
+/// A matrix's tile has a header, and 4 bits for the scale of each row and column.
+const SCALE_BYTES: usize = 3 + 64;
 
 /// As the codec has it for a large tensor.
 pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {

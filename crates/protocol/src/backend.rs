@@ -136,8 +136,6 @@ pub trait Sums: Clone {
 pub struct Extent {
     /// In the tensors that some member added.
     pub values: usize,
-    /// Those that have more than their usual bits.
-    pub widened_tensors: usize,
 }
 
 #[derive(Default)]

@@ -49,10 +49,8 @@ struct RawStep {
     totals: [f64; 3],
     /// The sums' squared error, over the energy of the true sums.
     error: f64,
-    /// The tensors that have more than their usual bits, with how many they have.
-    widened: Vec<(usize, u8)>,
-    /// The share of our residual's energy that waits for a gradient.
-    waiting_share: f64,
+    /// The total energy of the members' own gradients, or zero if that is unknown.
+    gradient_energy: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
     /// The member whose gradient was far out of line, and its norm over the others'.
@@ -109,13 +107,6 @@ impl Ring {
     /// that cycle, the trainer's model is never freed.
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         self.callbacks.traverse(&visit)
-    }
-
-    /// How many values the tensors that are compressed have in all.
-    fn compressed_values(&self) -> usize {
-        let layout = self.ring.layout();
-        let compressed = (0..layout.tensors().len()).filter(|&it| layout.usual_bits(it) < 32);
-        compressed.map(|tensor| layout.tensors()[tensor].value_count()).sum()
     }
 
     /// Where each tensor starts and ends in the sums, or in a residual.
@@ -229,7 +220,7 @@ impl Ring {
         Ok((saved.codec, saved.exact))
     }
 
-    fn checkpoint_lens(&self, py: Python<'_>) -> [usize; 2] {
+    fn checkpoint_lens(&self, py: Python<'_>) -> Vec<usize> {
         py.detach(|| self.ring.checkpoint_lens())
     }
 
@@ -443,7 +434,7 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report { measures, error, widened, waiting_share, summary, tensors, attempts }) =
+        let Some(Report { measures, error, summary, tensors, attempts }) =
             report
         else {
             let refusal = refusal.expect("only a refusal has no sums");
@@ -456,6 +447,7 @@ impl Ring {
         let measures = measures.iter().map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
         let measures = Vec::from_iter(measures);
         let totals = std::array::from_fn(|i| measures.iter().map(|energies| energies[i]).sum());
+        let gradient_energy = summary.map_or(0.0, |summary| summary.gradients.energy());
         let outlier = summary.and_then(|summary| summary.gradients.outlier());
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
@@ -472,8 +464,7 @@ impl Ring {
             measures,
             totals,
             error,
-            widened,
-            waiting_share,
+            gradient_energy,
             summary,
             outlier,
             tensors,

@@ -138,7 +138,6 @@ pub struct Sample {
     pub compression: f32,
     pub error: f64,
     pub residual: f64,
-    pub widened_tensors: usize,
     pub last_in: String,
     pub late_s: f32,
     pub skipped: Vec<String>,

@@ -4,12 +4,11 @@ import logging
 import time
 
 from ringsum import _core
+from ringsum.core.cancelling import CancellingWatch
 from ringsum.core.errors import BadInput, Error, StaleGradient
-from ringsum.core.growth import GrowthWatch
 from ringsum.core.outliers import OutlierWatch
 from ringsum.core.step import Report, Step
 from ringsum.core.tensors import Tensors
-from ringsum.core.widened import WidthWatch
 
 logger = logging.getLogger("ringsum")
 
@@ -17,11 +16,10 @@ _WASTED_BEFORE_WARNING = 10
 
 
 class Outcomes:
-    def __init__(self, name: str, tensors: Tensors, compressed_values: int) -> None:
+    def __init__(self, name: str, tensors: Tensors) -> None:
         self._name, self._tensors = name, tensors
         self._measured: dict[str, list[float]] = {}
-        self._growth, self._outliers = GrowthWatch(name), OutlierWatch(name)
-        self._widths = WidthWatch(name, tensors.shapes, compressed_values)
+        self._cancelling, self._outliers = CancellingWatch(name), OutlierWatch(name)
         self._wasted_gradients = 0
 
     def make(self, raw: "_core.RawStep | _core.RawError", began: float) -> Step | Error:
@@ -48,10 +46,9 @@ class Outcomes:
         # A new dict, since earlier reports still look at the old one.
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
-        self._growth.note(report, raw.waiting_share)
+        if raw.summary and raw.gradient_energy:
+            self._cancelling.note(raw.model_step, report, raw.summary[0] / raw.gradient_energy)
         self._outliers.note(raw.model_step, report)
-        widened = {names[number]: bits for number, bits in raw.widened}
-        self._widths.note(raw.model_step, widened)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
         return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)

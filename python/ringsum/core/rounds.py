@@ -29,7 +29,7 @@ class Rounds:
         self.joined_late = handle.core.rounds_seen() > 0
         self.may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
-        self._outcomes = Outcomes(handle.name, tensors, handle.core.compressed_values())
+        self._outcomes = Outcomes(handle.name, tensors)
         self._has_summed = False
 
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:

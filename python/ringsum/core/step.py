@@ -48,8 +48,8 @@ class Report:
     def error(self) -> float:
         """The squared error of this step's sums, over the energy of the true sums.
 
-        Later steps make up for it. The estimate is rough above 10, and can be far off if workers'
-        gradients are nearly opposite.
+        Later steps make up for it. If workers' gradients cancel, the true sums may be too small to
+        measure. It then stops at a quarter of the root of the number of values, and at least 16.
         """
         return self._raw.error if self._raw.summary or self.attempts else math.nan
 

@@ -20,15 +20,12 @@ those hold more quantization error than gradient. Its other tensors need the bit
 RELATIVE_STEP_BITS = 3
 """For Adafactor and icefall's ScaledAdam, whose steps are in proportion to a tensor's size."""
 
-SHARED_BITS = 8
-"""For a parameter that several optimizers update. It has one residual, so each would get the error
-of the others' gradients, which may be of any size beside its own."""
-
 LION_TUNING = {"shrink": 0, "feedback": 0.2}
 """No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
 
-TRAINING_TUNING = {"stale_above": 16}
-"""For sums that an optimizer takes. A large spike's error is written off, and not taken back."""
+TRAINING_TUNING = {"stale_above": 16, "drains": False}
+"""For sums that an optimizer takes. A debt that its steps would never repay is written off, and no
+residual is delivered whole because the gradients are zero."""
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}

@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
-# All in gradients. After a spike, one step's messages are as large as the gradient itself.
-_RESIDUAL = 2
+# All in gradients. In a flush, one step's messages are as large as the gradient itself.
+# The residual has two versions, each in float32 with a second account in bfloat16.
+_RESIDUAL = 3
 _SUMS = 1
 _LOCAL_SUM = 1
 _WIDEST_MESSAGES = 1.3
@@ -52,10 +53,8 @@ def memory(
     gradient = 4 * values
     state = ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state
     may_skip = workers >= _FEWEST_WORKERS_THAT_SKIP
-    # An owner's holdback is staged as the residual is, for the chunks that it owns.
-    residual = _RESIDUAL * (1 + 1 / workers)
     parts = {
-        "residual": residual * gradient,
+        "residual": _RESIDUAL * gradient,
         "sums": _SUMS * gradient,
         "local sum": is_replica * _LOCAL_SUM * gradient,
         "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
@@ -63,6 +62,6 @@ def memory(
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
     }
-    shared = (residual + _SUMS + is_replica * _LOCAL_SUM) * gradient
+    shared = (_RESIDUAL + _SUMS + is_replica * _LOCAL_SUM) * gradient
     usual = shared + (0.1 + bits / 32) * gradient
     return Memory(int(usual), int(shared), {use: int(size) for use, size in parts.items() if size})

@@ -3,7 +3,6 @@
 import enum
 import logging
 import os
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -15,7 +14,6 @@ from ringsum.core.widths import (
     LION_TUNING,
     MUON_BITS,
     RELATIVE_STEP_BITS,
-    SHARED_BITS,
     is_compression_off,
 )
 from ringsum.torch.optimizers import is_zero_redundancy
@@ -46,8 +44,6 @@ def for_optimizers(
     settings = {**settings, "exact": [*settings.get("exact", ())]}  # It may be a generator.
     bits = _choose_bits(parameters, optimizers, settings)
     settings = {**settings, "bits": bits}
-    if shared := _choose_shared_bits(parameters, optimizers, settings):
-        settings = {**settings, "tensor_bits": {**(settings.get("tensor_bits") or {}), **shared}}
     return {**settings, "tuning": _choose_tuning(optimizers, settings)}
 
 
@@ -77,26 +73,6 @@ def _choose_bits(
     for optimizer in optimizers:
         warn_of_harm(optimizer, widths)
     return given
-
-
-def _choose_shared_bits(
-    parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
-) -> dict[str, int]:
-    """`tensor_bits` for the parameters of several optimizers, unless the caller has named them."""
-    if is_compression_off() or resolve_width(settings)[0] >= SHARED_BITS:
-        return {}
-    groups = (group for each in set(optimizers) for group in each.param_groups)
-    owners = Counter(parameter for group in groups for parameter in set(group["params"]))
-    named = {*(settings.get("tensor_bits") or ()), *settings["exact"]}
-    shared = [name for name, each in parameters.items() if owners[each] > 1 and name not in named]
-    if shared:
-        logger.warning(
-            "%d of the parameters, such as %s, will travel at %d bits a value, since several "
-            "optimizers update them, and each would get the others' error. To choose for "
-            "yourself, give tensor_bits=",
-            *(len(shared), shared[0], SHARED_BITS),
-        )
-    return dict.fromkeys(shared, SHARED_BITS)
 
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:

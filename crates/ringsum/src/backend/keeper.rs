@@ -17,7 +17,7 @@ impl Keeper for Workspace {
 
     fn set_epoch(&mut self, epoch: u64) {
         self.residual.epoch = epoch;
-        self.holdbacks.forget();
+        self.debts.forget();
     }
 
     fn holdings(&self) -> Holdings {
@@ -42,7 +42,7 @@ impl Keeper for Workspace {
             self.residual.gather();
         }
         if self.residual.stamp() != stamp {
-            self.holdbacks.forget();
+            self.debts.forget();
         }
         Ok(())
     }

@@ -1,12 +1,10 @@
 //! The values, for the protocol's `Backend`: the CPU codec, the residual's files and the sums.
 
 mod body;
-mod deferred;
+mod debts;
 mod discard;
-mod holdbacks;
 mod keeper;
 mod outputs;
-mod requests;
 mod result;
 mod shares;
 #[cfg(test)]

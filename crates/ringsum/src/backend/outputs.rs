@@ -137,40 +137,12 @@ impl Outputs {
             (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()).start);
         let (destinations, factor) = self.of(codec, tensors.clone());
 
-        codec.decode_into(step, blocks, result, |place| {
+        let findings = codec.decode(step, blocks, result, |place| {
             let to = (&destinations[place.tensor - tensors.start], factor);
             // SAFETY: the place belongs to our blocks, and `destinations` and `room` outlive the call.
             unsafe { self.sink(layout, place, to, (&mut room, first)) }
         });
-    }
-
-    /// Lends an owner the sink for all of a chunk, unless it would have to wait for one. `work` says
-    /// whether it has filled that.
-    ///
-    /// # Safety
-    /// No other thread may be decoding this place.
-    pub(super) unsafe fn lend<T>(
-        &self,
-        codec: &Codec,
-        place: Place,
-        work: impl FnOnce(Sink<'_>) -> Option<(T, bool)>,
-    ) -> Option<(T, bool)> {
-        let (destinations, factor) = self.of(codec, place.tensor..place.tensor + 1);
-        let first = codec.layout().tensor_values(place.tensor).start + place.values.start;
-        let mut room = match destinations[0] {
-            Destination::Sums | Destination::Memory(..) => None,
-            Destination::UploadQueue(_) if !self.is_full() => {
-                Some(self.try_reserve(first..first + place.values.len()).ok()??)
-            }
-            _ => return None,
-        };
-        let to = (&destinations[0], factor);
-        // SAFETY: the caller's promise, and `destinations` and `room` outlive the work.
-        let done = work(unsafe { self.sink(codec.layout(), place, to, (&mut room, first)) });
-        if !matches!(done, Some((_, true))) {
-            room.iter_mut().for_each(|room| room.pieces.clear());
-        }
-        done
+        codec.absorb(&findings);
     }
 
     /// `room` is for a chunk whose `first` value lies there in the whole sum.

@@ -1,7 +1,6 @@
 //! Decodes a step's whole result at once, outside any attempt.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -16,7 +15,7 @@ pub struct StepResult {
     pub(super) codec_step: u64,
     pub(super) is_flush: bool,
     /// From before the step was committed.
-    pub(super) codec_state: Arc<Vec<u8>>,
+    pub(super) codec_state: Vec<u8>,
     pub frames: Vec<Frame>,
 }
 

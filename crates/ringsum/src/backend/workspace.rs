@@ -2,24 +2,21 @@
 //!
 //! Jobs share it for reading, and each writes only its own chunk.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, Source};
+use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, OWNER, Sink, Source};
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::{Backend, BadValue, Encoded, Extent, Frame, Keeper, Position, Summary};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::deferred::DeferredCodec;
+use super::debts::Debts;
 use super::discard::Discard;
-use super::holdbacks::Holdbacks;
-use super::requests::Requests;
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
@@ -27,7 +24,7 @@ use super::{Destination, Outputs, StepResult, body};
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::report::Turn;
-use crate::residual::Residual;
+use crate::residual::{Accounts, Residual};
 use crate::{failpoint, report};
 
 /// Residuals may each fit in float32 while their sum does not, and a refusal changes none of them.
@@ -56,17 +53,13 @@ impl Readable for Vec<f32> {
 pub struct Sums {
     /// Of this worker's own part, by tensor.
     pub measures: Vec<Measure>,
-    /// The share of our residual's energy that lies where gradients were zero or absent.
-    pub waiting_share: f64,
     /// The tensors that no member added.
     pub absent: Vec<usize>,
-    /// The tensors whose stale residuals the step dropped.
+    /// The tensors whose stale residual we dropped in this step.
     pub written_off: Vec<usize>,
-    /// See [`Codec::widened`].
-    pub widened: Vec<(usize, u8)>,
     pub turn: Turn,
     /// In the model's tensors that are not absent.
-    values: usize,
+    pub values: usize,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
 }
@@ -81,7 +74,7 @@ impl ringsum_protocol::Sums for Sums {
     }
 
     fn extent(&self) -> Extent {
-        Extent { values: self.values, widened_tensors: self.widened.len() }
+        Extent { values: self.values }
     }
 }
 
@@ -125,25 +118,22 @@ impl Shape for Blocks {
 }
 
 pub struct Workspace {
-    pub codec: DeferredCodec,
+    pub codec: Codec,
     /// Added to a step's number to seed its rotations. It starts as a hash of the job's name, and
     /// is saved, so that a restored job goes on with the very bits that it would have had.
     pub step_offset: u64,
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
-    pub(super) holdbacks: Holdbacks,
+    pub(super) debts: Debts,
+    /// The tensors whose stale residual the attempt under way drops.
+    written_off: Vec<usize>,
     spare_tensors: usize,
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
-    /// The blocks of the chunks that it decoded as it encoded them.
-    delivered: Mutex<HashSet<Range<usize>>>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
-    pub requests: Mutex<Requests>,
-    /// The attempt under way has no other member.
-    is_alone: bool,
     /// The last step that we made an attempt at and saw commit, with its fates.
     last_fates: Option<(u64, Vec<Fate>)>,
     /// Of the chunks whose residual this attempt has left in place.
@@ -165,19 +155,17 @@ impl Workspace {
         let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
         let step_offset = xxh3_64(config.job.as_bytes());
         Ok(Self {
-            codec: DeferredCodec::new(codec),
+            codec,
             step_offset,
             residual,
             outputs,
-            holdbacks: Holdbacks::new(&[], false),
+            debts: Debts::new(config.tensors.len(), config.codec.stale_above),
+            written_off: Vec::new(),
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
-            delivered: Mutex::new(HashSet::with_capacity(1024)), // So that no step grows it.
             overflows: 0,
             discard: Mutex::default(),
-            requests: Mutex::default(),
-            is_alone: true,
             last_fates: None,
             waiting_energy: Mutex::default(),
             spent: Mutex::default(),
@@ -200,64 +188,34 @@ impl Workspace {
     /// From the next attempt on.
     pub fn share_out(&mut self, shares: Arc<Shares>) {
         self.shares = Some(shares);
-        self.holdbacks.forget();
     }
 
     fn regions(&self) -> Few<(&Floats, &File)> {
-        let unnamed = self.shares.iter().map(|it| &*it.memory).chain(self.holdbacks.buffers());
-        unnamed.filter_map(|it| Some((it, it.file()?))).chain(self.residual.regions()).collect()
+        let shared = self.shares.iter().filter_map(|it| Some((&*it.memory, it.memory.file()?)));
+        shared.chain(self.residual.regions()).collect()
     }
 
+    /// The residual is checked in the same pass if that can be done, and otherwise beforehand.
     fn encode_here(&self, mut job: Encode<'_>) -> Result<ringsum_codec::Encoded, BadValue> {
-        let values = self.codec.layout().values(job.blocks.clone());
-        if self.overflows < MOST_OVERFLOWS
-            && let Some((residual, checksum)) = self.residual.unchecked_values(values.clone())
-            && let first_try = (Encode { residual, ..job.reborrow() })
-            && let Some(encoded) = self.codec.encode_checking(first_try, checksum)
+        if job.checksum.is_some()
+            && let Ok(encoded) = self.codec.encode(job.reborrow())
         {
             return Ok(encoded);
         }
-        let mut residual = self.residual.checked_values(&self.codec, values);
-        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
+        let values = self.codec.layout().values(job.blocks.clone());
+        let mut accounts = self.residual.checked_accounts(&self.codec, values.clone());
+        if self.overflows >= MOST_OVERFLOWS && accounts.residual.iter().any(|it| it.abs() > HUGE) {
             self.residual.note_dropped(
                 "is so large that it may be what overflows the sum, and is dropped if this step \
                  commits; the gradients have diverged",
             );
-            residual.to_mut().fill(0.0);
-            job.holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
+            accounts = Accounts::zeros(values.len());
         }
-        let job = Encode { residual: &residual, ..job };
-        self.codec.encode(job).map_err(|bad| BadValue {
+        let Accounts { residual, recent } = &accounts;
+        self.codec.encode(Encode { residual, recent, checksum: None, ..job }).map_err(|bad| BadValue {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
         })
-    }
-
-    /// For a chunk that we own. `None` leaves the job to be done in the usual way.
-    fn encode_and_deliver(&self, job: Encode<'_>) -> Option<ringsum_codec::Encoded> {
-        let (codec, blocks) = (&*self.codec, job.blocks.clone());
-        let is_usual = self.delivers && self.sharing.is_none() && self.overflows < MOST_OVERFLOWS;
-        let is_given = matches!(job.gradients, [Some(_)]);
-        let place = codec.owners_place(blocks.clone()).filter(|_| is_usual && is_given)?;
-        let (residual, checksum) =
-            self.residual.unchecked_values(codec.layout().values(blocks.clone()))?;
-        let work =
-            |sink: Sink<'_>| codec.encode_and_decode(Encode { residual, ..job }, checksum, sink);
-        // SAFETY: chunks are disjoint, and a run has one decoded only after its owner has encoded
-        // it. It has none encoded until the divisor's has been decoded.
-        let (encoded, is_decoded) = unsafe { self.outputs.lend(codec, place, work) }?;
-        if is_decoded {
-            self.delivered.lock().insert(blocks);
-        }
-        Some(encoded)
-    }
-
-    fn encode_elsewhere<'a>(&'a self, job: &mut Encode<'a>) -> Option<ringsum_codec::Encoded> {
-        let sharing = self.sharing.as_ref().filter(|_| self.overflows < MOST_OVERFLOWS)?;
-        let (residual, checksum) =
-            self.residual.unchecked_values(self.codec.layout().values(job.blocks.clone()))?;
-        job.residual = residual;
-        sharing.encode((&self.codec, &self.regions()), job, checksum)
     }
 
     fn decode_elsewhere(
@@ -278,9 +236,9 @@ impl Workspace {
 
     /// A step without gradients has rotated nothing, and leaves its seed to the next. How many of
     /// them a caller makes may depend on timing.
-    fn end_step(&mut self, is_partial: bool) {
+    fn end_step(&mut self) {
         self.step_offset = self.step_offset.wrapping_sub(self.has_only_exact_sums().into());
-        self.codec.commit(is_partial);
+        self.codec.commit();
     }
 
     fn codec_step(&self, step: u64) -> u64 {
@@ -307,6 +265,13 @@ impl Workspace {
         }
     }
 
+    fn write_off_stale(&mut self) {
+        self.written_off = self.debts.stale(self.codec.delivers_all());
+        let fates = self.codec.fates_mut();
+        self.written_off.retain(|&tensor| fates[tensor] == Fate::Counts);
+        self.written_off.iter().for_each(|&tensor| fates[tensor] = Fate::Void);
+    }
+
     /// Passes over a chunk to which nobody has added anything so far, and returns its checksum.
     fn leave_in_place(&self, chunk: &Chunk) -> Option<u64> {
         let fates = &self.codec.fates()[chunk.tensors.clone()];
@@ -327,10 +292,8 @@ impl Workspace {
         Sums {
             values: present.map(|tensor| layout.tensor_values(tensor).len()).sum(),
             measures,
-            waiting_share: 0.0,
             absent,
-            written_off: codec.written_off(),
-            widened: codec.widened(),
+            written_off: Vec::new(),
             turn: Turn::of(codec),
             result: None,
         }
@@ -349,6 +312,11 @@ impl Workspace {
     }
 }
 
+/// Each member has rotations of its own, so that no two members' errors are related.
+fn sender(rank: usize) -> u32 {
+    OWNER + 1 + rank as u32
+}
+
 impl Backend for Workspace {
     type Gradient = Gradient;
     /// In the upload queue, if the caller has one.
@@ -358,15 +326,11 @@ impl Backend for Workspace {
     fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing> {
         begin(&mut self.codec, at.is_flush());
         self.residual.begin_staging();
-        self.holdbacks.begin(&routing.chunks, self.shares.is_some());
         self.delivers = delivers;
         self.apply_discards(at.step);
-        self.requests.get_mut().apply(&mut self.codec);
-        let mut routes = routing.chunks.iter().map(|chunk| &chunk.route);
-        self.is_alone = routes.all(|route| route.parent.is_none() && route.children.is_empty());
+        self.write_off_stale();
         *self.waiting_energy.get_mut() = 0.0;
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
-        self.delivered.get_mut().clear();
         if delivers {
             self.outputs.begin();
         }
@@ -400,6 +364,7 @@ impl Backend for Workspace {
         let values = self.codec.layout().values(chunk.blocks.clone());
         let messages = chunk.route.children.iter().zip(children);
         let messages = messages.map(|(hop, child)| Message {
+            sender: sender(hop.member),
             extra_bits: hop.extra_bits,
             bytes: body::message(child.body()),
         });
@@ -413,25 +378,29 @@ impl Backend for Workspace {
             return Ok(Encoded { checksum, body: Some(prefix.to_vec()) });
         }
 
+        let unchecked = self.residual.unchecked_accounts(values.clone());
+        let unchecked = unchecked.filter(|_| self.overflows < MOST_OVERFLOWS);
+        let (residual, recent, _) = unchecked.unwrap_or_default();
+        // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
+        let (staged, staged_recent) = unsafe { self.residual.staged(values.clone()) };
         let mut job = Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
             gradients: &sources,
             children: &children,
-            residual: &[],
-            // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
-            staged: unsafe { self.residual.staged(values.clone()) },
-            // SAFETY: the same.
-            holdback: unsafe { self.holdbacks.stage(chunk) },
+            residual,
+            recent,
+            checksum: unchecked.map(|(.., checksum)| checksum),
+            staged,
+            staged_recent,
+            sender: chunk.route.parent.map_or(OWNER, |_| sender(chunk.rank)),
             extra_bits: chunk.extra_bits(),
             message,
         };
-        // In a refused round the job has none of its children, and its message is no result.
-        let is_result =
-            chunk.route.parent.is_none() && children.len() == chunk.route.children.len();
-        let delivered = is_result.then(|| self.encode_and_deliver(job.reborrow())).flatten();
-        let encoded = delivered.or_else(|| self.encode_elsewhere(&mut job));
+        let sharing = self.sharing.as_ref();
+        let encoded = sharing.and_then(|it| it.encode((&self.codec, &self.regions()), &mut job));
         let encoded = encoded.map_or_else(|| self.encode_here(job), Ok)?;
+        self.codec.absorb(&encoded.findings);
         self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
         let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
         Ok(Encoded { checksum: encoded.checksum, body })
@@ -440,8 +409,7 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
-        if self.delivered.lock().remove(&blocks)
-            || self.decode_elsewhere(step, chunk, result, room.is_some()).is_some()
+        if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some()
         {
             return;
         }
@@ -449,7 +417,7 @@ impl Backend for Workspace {
             // SAFETY: chunks are disjoint, a run gives out only one job that decodes this one, and
             // it gives out no other until the divisor's has ended.
             Some(room) => unsafe { self.outputs.decode(codec, step, blocks, result, room) },
-            None => codec.decode_into(step, blocks, result, |_| Sink::discard()),
+            None => codec.absorb(&codec.decode(step, blocks, result, |_| Sink::discard())),
         }
     }
 
@@ -464,43 +432,39 @@ impl Backend for Workspace {
     fn measure(&self, step: u64) -> (Sums, Summary) {
         failpoint::reach("ready", step);
         let mut measures = self.codec.measures();
-        if !self.is_alone {
-            measures.iter_mut().for_each(|it| it.error_energy -= it.held_error);
-        }
-        let sums = self.sums(measures);
+        measures.iter_mut().for_each(|it| it.error_energy -= it.held_error);
+        let sums = Sums { written_off: self.written_off.clone(), ..self.sums(measures) };
         let mut summary = report::summarize(&sums.measures, &sums.turn);
-        let unread = *self.waiting_energy.lock();
-        summary.residual_energy += unread;
-        let waiting = sums.measures.iter().fold(unread, |total, it| total + it.waiting_energy);
-        let waiting_share = if waiting == 0.0 { 0.0 } else { waiting / summary.residual_energy };
-        (Sums { waiting_share, ..sums }, summary)
+        summary.residual_energy += *self.waiting_energy.lock();
+        (sums, summary)
     }
 
-    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
+    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], _: bool) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
         if !self.codec.layout().is_usual() {
             *self.spent.get_mut() = result.to_vec();
         }
         self.overflows = 0;
-        self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
         let fates = self.codec.fates();
         self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));
         self.residual.commit();
-        self.holdbacks.commit();
-        self.end_step(is_partial);
+        match self.codec.delivers_all() {
+            true => self.debts.forget(),
+            false => self.debts.follow(&sums.measures, &sums.written_off),
+        }
+        self.end_step();
         failpoint::reach("committed", at.step);
     }
 
-    fn replay(&mut self, at: Position, frames: &[Frame], is_partial: bool) -> Sums {
+    fn replay(&mut self, at: Position, frames: &[Frame], _: bool) -> Sums {
         let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
         begin(&mut self.codec, at.is_flush());
         // SAFETY: `&mut self` excludes any job.
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
         let sums = Sums { result, ..self.sums(measures) };
-        self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
-        self.end_step(is_partial);
+        self.end_step();
         sums
     }
 
@@ -522,7 +486,6 @@ impl Backend for Workspace {
             state.split_first_chunk().ok_or("the codec's state is cut short")?;
         self.codec.load_state(codec).map_err(|error| error.to_string())?;
         *self.discard.get_mut() = Discard::default();
-        *self.requests.get_mut() = Requests::default();
         self.step_offset = u64::from_le_bytes(*saved_step).wrapping_sub(step);
         Ok(())
     }

@@ -7,7 +7,8 @@ use ringsum_protocol::{Frame, LABEL_BYTES, Label, Message, NOTES_BYTES, Pool};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Far above the largest chunk or view, with the notes that a chunk may carry.
-const PAYLOAD_LIMIT_BYTES: usize = (8 << 20) + NOTES_BYTES;
+/// A chunk has at most three of the codec's largest blocks, which take 4 MiB each in a flush.
+const PAYLOAD_LIMIT_BYTES: usize = (16 << 20) + NOTES_BYTES;
 /// The most that one TLS record holds.
 pub const RECORD_BYTES: usize = 16 << 10;
 /// Every frame starts with its kind, and its payload's length.

@@ -15,7 +15,6 @@ use crate::net::{Link, Listen, has_ended_on};
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
-const MOST_WAIT_TO_TIDY: Duration = Duration::from_millis(50);
 
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
@@ -228,16 +227,6 @@ impl Node {
             self.runtime.spawn_blocking(move || drop(spent));
         }
         state.committed = self.now();
-        // A small model's codec is not worth a thread's waking.
-        if self.compute_threads > 1 {
-            // For now the cores must pass the decision on, and give the caller its sums.
-            let wait = MOST_WAIT_TO_TIDY.min(state.respite / 4);
-            self.spawn(|node| async move {
-                tokio::time::sleep(wait).await;
-                let workspace = node.workspace.clone();
-                spawn_blocking(move || _ = workspace.read().codec.force());
-            });
-        }
     }
 
     /// Once for each further tenth of its room.

@@ -100,7 +100,6 @@ pub struct State {
     /// When the last round committed.
     pub committed: Duration,
     /// How long the caller last took from a commit to the next round, which needs the codec.
-    pub respite: Duration,
     stopped_since: Option<Duration>,
     transfer: TransferLines,
     recent_steps: RecentSteps,
@@ -178,7 +177,6 @@ impl Node {
                 pitch_in_from: Instant::now(),
                 short_jobs: 0,
                 committed: Duration::ZERO,
-                respite: Duration::ZERO,
                 stopped_since: None,
                 transfer: TransferLines::default(),
                 recent_steps: RecentSteps::default(),

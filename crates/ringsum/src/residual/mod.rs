@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
+use bytemuck::Pod;
 use parking_lot::Mutex;
 use ringsum_codec::{Codec, Encoded};
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
@@ -31,6 +32,21 @@ use ringsum_protocol::encoding::digest;
 
 /// Enough for any usual chunk. They are never written, and so take no memory.
 static ZEROS: LazyLock<Vec<f32>> = LazyLock::new(|| vec![0.0; 1 << 22]);
+/// Of one version: the residual in float32, and the second account in bfloat16.
+const BYTES_PER_VALUE: usize = size_of::<f32>() + size_of::<u16>();
+
+/// What the codec feeds back for some values.
+pub struct Accounts<'a> {
+    pub residual: Cow<'a, [f32]>,
+    /// The same errors, each in units of its own step. Conservation does not depend on it.
+    pub recent: Cow<'a, [u16]>,
+}
+
+impl Accounts<'_> {
+    pub fn zeros(len: usize) -> Self {
+        Self { residual: zeros(len), recent: zeros(len) }
+    }
+}
 
 pub struct Residual {
     slots: [Slot; 2],
@@ -73,7 +89,7 @@ impl Residual {
             if file::with_suffix(&stem, "0").exists() {
                 return open(Some(stem), None);
             }
-            check_room(&dir, (2 * size_of::<f32>() * codec.layout().buffer_len()) as u64)?;
+            check_room(&dir, (2 * BYTES_PER_VALUE * codec.layout().buffer_len()) as u64)?;
             // Other workers may have been starting too.
             open(Some(stem), None).and_then(|residual| check_room(&dir, 0).map(|()| residual))
         };
@@ -208,17 +224,27 @@ impl Residual {
         self.live(0).map_or(Some(0.0), Slot::norm)
     }
 
-    /// The file that a piece of the current version lies in.
-    fn file_of(&self, piece: &Piece) -> &Floats {
-        self.slots[if piece.is_borrowed { self.spare() } else { 1 - self.spare() }].floats()
+    /// Both accounts of some `values` in a piece of the current version.
+    fn part_of(&self, piece: &Piece, values: Range<usize>) -> (&[f32], &[u16]) {
+        let slot = &self.slots[if piece.is_borrowed { self.spare() } else { 1 - self.spare() }];
+        // SAFETY: the current version's values are written only through `&mut self`.
+        unsafe { slot.accounts(values) }
     }
 
+    /// The residual alone. The range must start and end at even places, as every block does.
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
+        self.account(range, |(residual, _)| residual)
+    }
+
+    fn account<'a, T: Pod>(
+        &'a self,
+        range: Range<usize>,
+        pick: impl Fn((&'a [f32], &'a [u16])) -> &'a [T],
+    ) -> Cow<'a, [T]> {
         let Some(slot) = self.live(self.epoch) else { return zeros(range.len()) };
         let part = |piece: &Piece| {
             let part = piece.values.start.max(range.start)..piece.values.end.min(range.end);
-            // SAFETY: the current version's values are written only through `&mut self`.
-            unsafe { self.file_of(piece).slice(part) }
+            pick(self.part_of(piece, part))
         };
         match slot.pieces().overlapping(range.clone()) {
             [only] => part(only).into(),
@@ -228,31 +254,31 @@ impl Residual {
 
     /// What an attempt feeds back for these values: zeros, if they have changed since they were
     /// staged. If the attempt commits, [`Residual::loss`] then says so.
-    pub fn checked_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+    pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
         let is_intact = |piece: &Piece| {
-            // SAFETY: as in `values`.
-            let values = unsafe { self.file_of(piece).slice(piece.values.clone()) };
-            codec.checksum_of(piece.blocks.clone(), values) == piece.checksum
+            let (residual, recent) = self.part_of(piece, piece.values.clone());
+            codec.checksum_of(piece.blocks.clone(), residual, recent) == piece.checksum
         };
         let are_intact =
             |slot: &Slot| slot.pieces().overlapping(range.clone()).iter().all(is_intact);
         if self.live(self.epoch).is_none_or(are_intact) {
-            return self.values(range);
+            let recent = self.account(range.clone(), |(_, recent)| recent);
+            return Accounts { residual: self.values(range), recent };
         }
         if self.slots[self.spare()].note_loss() {
             let line = "part of this worker's residual fails its checksum, and is dropped; suspect \
                         this machine's memory, or the disk of its state_dir";
             self.log.say(Level::Warning, line.to_owned());
         }
-        zeros(range.len())
+        Accounts::zeros(range.len())
     }
 
-    /// A chunk's values, unread, and the checksum that they must have, if it was staged as one.
-    pub fn unchecked_values(&self, chunk: Range<usize>) -> Option<(&[f32], u64)> {
+    /// A chunk's accounts, unread, and the checksum that they must have, if it was staged as one.
+    pub fn unchecked_accounts(&self, chunk: Range<usize>) -> Option<(&[f32], &[u16], u64)> {
         let pieces = self.live(self.epoch)?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
-        // SAFETY: as in `values`.
-        Some((unsafe { self.file_of(piece).slice(chunk) }, piece.checksum))
+        let (residual, recent) = self.part_of(piece, chunk);
+        Some((residual, recent, piece.checksum))
     }
 
     /// Both versions' memory, with the files by which another process can map it.
@@ -281,10 +307,10 @@ impl Residual {
     /// # Safety
     /// Nobody else may have this chunk's.
     #[expect(clippy::mut_from_ref)]
-    pub unsafe fn staged(&self, chunk: Range<usize>) -> &mut [f32] {
+    pub unsafe fn staged(&self, chunk: Range<usize>) -> (&mut [f32], &mut [u16]) {
         let file = self.spare() ^ usize::from(self.is_borrowed(chunk.clone()));
         // SAFETY: the caller's promise, and these values are no part of the current version.
-        unsafe { self.slots[file].floats().slice_mut(chunk) }
+        unsafe { self.slots[file].accounts_mut(chunk) }
     }
 
     /// A chunk has been written to [`Residual::staged`].
@@ -380,8 +406,9 @@ impl Drop for Residual {
     }
 }
 
-fn zeros(len: usize) -> Cow<'static, [f32]> {
-    ZEROS.get(..len).map_or_else(|| vec![0.0; len].into(), Cow::from)
+fn zeros<T: Pod>(len: usize) -> Cow<'static, [T]> {
+    let shared: &[T] = bytemuck::cast_slice(&ZEROS);
+    shared.get(..len).map_or_else(|| vec![T::zeroed(); len].into(), Cow::from)
 }
 
 /// Makes any name safe as part of a file's, and keeps different names different.

@@ -5,11 +5,12 @@
 //! used.
 //!
 //! A piece that a step leaves unchanged is not copied, and so a version may *borrow* pieces of the
-//! other slot's file. A file has values, then a list of where its version crosses from one file to
+//! other slot's file. A file has the residual, the codec's second account (`recent`), a list of where its version crosses from one file to
 //! the other, the roster's page, and the seal's.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -27,8 +28,9 @@ use super::roster::Roster;
 use crate::floats::Floats;
 use ringsum_protocol::encoding::{digest, encode};
 
-/// A file that an earlier life has left is cut into pieces of at most this many blocks.
-const BLOCKS_IN_A_PIECE: usize = 1024;
+/// A file that an earlier life has left is cut into pieces of about this many values.
+const VALUES_IN_A_PIECE: usize = 1 << 18;
+const CACHE_LINE_FLOATS: usize = 16;
 const ROSTER_FLOATS: usize = 1024;
 /// The seal comes last, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;
@@ -120,23 +122,25 @@ impl Slot {
     }
 
     fn read_pieces(&mut self, other: &mut Self, codec: &Codec) -> Pieces {
-        let (files, Home { values, blocks, .. }) =
-            ([&*self.floats.all_mut(), other.floats.all_mut()], &self.home);
-        let list: &[u32] = bytemuck::cast_slice(&files[0][*values..self.home.roster_at()]);
+        let (files, blocks) = ([&*self, &*other], self.home.blocks);
+        // SAFETY: we have both slots to ourselves.
+        let list = unsafe { self.floats.slice(self.home.list_at()..self.home.roster_at()) };
+        let list: &[u32] = bytemuck::cast_slice(list);
         let crossings = list[1..].iter().take(list[0] as usize).map(|&block| block as usize);
         let (mut pieces, mut start) = (Vec::new(), 0);
-        for (crossed, end) in crossings.chain([*blocks]).enumerate() {
-            while start < end.min(*blocks) {
-                let blocks = start..end.min(*blocks).min(start + BLOCKS_IN_A_PIECE);
+        for (crossed, end) in crossings.chain([blocks]).map(|end| end.min(blocks)).enumerate() {
+            while start < end {
+                let is_enough = |&it: &usize| codec.layout().values(start..it).len() >= VALUES_IN_A_PIECE;
+                let blocks = start..(start + 1..end).step_by(4).find(is_enough).unwrap_or(end);
                 let values = codec.layout().values(blocks.clone());
-                let found = &files[crossed % 2][values.clone()];
-                let (checksum, energy) = (codec.checksum_of(blocks.clone(), found), energy(found));
+                // SAFETY: the same.
+                let (residual, recent) = unsafe { files[crossed % 2].accounts(values.clone()) };
                 start = blocks.end;
                 pieces.push(Piece {
+                    checksum: codec.checksum_of(blocks.clone(), residual, recent),
+                    energy: energy(residual),
                     blocks,
                     values,
-                    checksum,
-                    energy,
                     is_borrowed: crossed % 2 == 1,
                 });
             }
@@ -153,12 +157,33 @@ impl Slot {
         other.unseal();
         let (own, others) = (self.floats.all_mut(), other.floats.all_mut());
         for piece in pieces.0.iter_mut().filter(|piece| piece.is_borrowed) {
-            own[piece.values.clone()].copy_from_slice(&others[piece.values.clone()]);
+            for part in [piece.values.clone(), self.home.recent_of(&piece.values)] {
+                own[part.clone()].copy_from_slice(&others[part]);
+            }
             piece.is_borrowed = false;
         }
         // One word empties the list, so the version is whole whenever the process dies.
         fence(SeqCst);
-        own[self.home.values] = 0.0;
+        own[self.home.list_at()] = 0.0;
+    }
+
+    /// The residual of these values in this slot's file, and their second account.
+    ///
+    /// # Safety
+    /// Nobody may write to them while the slices live.
+    pub unsafe fn accounts(&self, values: Range<usize>) -> (&[f32], &[u16]) {
+        let recent = self.home.recent_of(&values);
+        // SAFETY: the caller's promise.
+        unsafe { (self.floats.slice(values), bytemuck::cast_slice(self.floats.slice(recent))) }
+    }
+
+    /// # Safety
+    /// Nobody else may use these values while the slices live.
+    #[expect(clippy::mut_from_ref)]
+    pub unsafe fn accounts_mut(&self, values: Range<usize>) -> (&mut [f32], &mut [u16]) {
+        let (floats, recent) = (&self.floats, self.home.recent_of(&values));
+        // SAFETY: the caller's promise, and the two parts are disjoint.
+        unsafe { (floats.slice_mut(values), bytemuck::cast_slice_mut(floats.slice_mut(recent))) }
     }
 
     pub fn floats(&self) -> &Floats {
@@ -214,7 +239,7 @@ impl Slot {
         let mut pieces = self.pieces.write();
         pieces.sort();
         // SAFETY: through `&self`, the list is reached only under the lock of the pieces.
-        let list = unsafe { self.floats.slice_mut(self.home.values..self.home.roster_at()) };
+        let list = unsafe { self.floats.slice_mut(self.home.list_at()..self.home.roster_at()) };
         let list: &mut [u32] = bytemuck::cast_slice_mut(list);
         list[0] = 0;
         for block in pieces.crossings() {
@@ -285,9 +310,20 @@ impl Slot {
 }
 
 impl Home {
-    /// Before it come the values, the number of crossings, and room for one at each block.
+    /// The floats that hold the second account of these values, at two to a float.
+    fn recent_of(&self, values: &Range<usize>) -> Range<usize> {
+        assert!(values.start.is_multiple_of(2) && values.end.is_multiple_of(2));
+        let start = self.values.next_multiple_of(CACHE_LINE_FLOATS);
+        start + values.start / 2..start + values.end / 2
+    }
+
+    /// The list has the number of crossings, and room for one at each block.
+    fn list_at(&self) -> usize {
+        self.recent_of(&(0..self.values)).end
+    }
+
     fn roster_at(&self) -> usize {
-        self.values + 1 + self.blocks
+        self.list_at() + 1 + self.blocks
     }
 
     fn seal_at(&self) -> usize {

@@ -16,8 +16,9 @@ impl Ring {
     }
 
     /// Those that a checkpoint's `codec` may have. It starts with the step.
-    pub fn checkpoint_lens(&self) -> [usize; 2] {
-        self.node.workspace.read().codec.state_lens().map(|len| size_of::<u64>() + len)
+    pub fn checkpoint_lens(&self) -> Vec<usize> {
+        let lens = self.node.workspace.read().codec.state_lens();
+        lens.into_iter().map(|len| size_of::<u64>() + len).collect()
     }
 
     /// What tells this run from any other of its job. Rounds only grow within one.

@@ -39,7 +39,6 @@ impl Ring {
             self.node.inbox.collect(state, now);
             self.give_up_finishing(state);
             state.worker.begin(now)?;
-            state.respite = now.saturating_sub(state.committed);
             let last_result = self.last_result.lock().take();
             for (tensor, gradient) in gradients {
                 state.worker.supply(tensor, gradient, now);
@@ -154,10 +153,10 @@ impl Ring {
         let (name, count) = (&self.layout().tensors()[first].name, tensors.len());
         let why = format!(
             "a spike or a fall has left it far above the gradient in {count} of the tensors, such \
-             as {name}, where it would spoil a step. The others keep theirs"
+             as {name}, whose steps would never repay it. The others keep theirs"
         );
-        let everyone = WriteOff::EVERYONE.to_owned();
-        self.node.update(|state, _| state.worker.write_off_at(step, everyone, f64::NAN, &why));
+        let worker = self.node.config.name.clone();
+        self.node.update(|state, _| state.worker.write_off_at(step, worker, f64::NAN, &why));
     }
 
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
@@ -165,14 +164,6 @@ impl Ring {
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
-        // In lockstep a reset link must not change any bits, and it can keep the totals of the votes
-        // from any member but the one that counts them.
-        let counts_them = || self.node.state.lock().worker.consensus().rank() == Some(0);
-        let votes = summary.filter(|_| self.node.config.lockstep.is_none() || counts_them());
-        let requests = sums.as_ref().zip(votes).map(|(sums, votes)| sums.turn.requests(&votes));
-        if let Some(requests) = requests.filter(|requests| !requests.is_empty()) {
-            self.node.workspace.read().requests.lock().0.extend(requests);
-        }
         let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }

@@ -43,5 +43,4 @@ FIGURES = [
     Figure("compression", "compression", "x", "compression_ratio", "Float32's bytes over ours"),
     Figure("error", "error", "", "error_ratio", "A step's squared error, over the sums' energy"),
     Figure("residual", "residual", "", "residual_ratio", "The residuals' energy, over the sums'"),
-    Figure("widened_tensors", "widened", "", "widened_tensors", "Tensors that need extra bits"),
 ]

@@ -114,8 +114,6 @@ class Sample:
     """How much longer the average member waited than if nobody had been late."""
     unevenness: float | None = None
     """How many times longer the busiest flow between machines was busy than the typical one."""
-    widened_tensors: int | None = None
-    """Those that the codec has given more than their usual bits."""
 
 
 @dataclass(frozen=True)

@@ -23,7 +23,7 @@ from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array
 from ringsum.torch.private import count_users
 
 # Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
-_LEAST_QUEUE_BYTES, _MOST_QUEUE_BYTES = 4 << 20, 128 << 20
+_LEAST_QUEUE_BYTES, _MOST_QUEUE_BYTES = 16 << 20, 128 << 20
 _QUEUE_SHARE = 1 / 32
 
 Copies = Sequence[tuple[Tensor, Tensor]]

@@ -73,15 +73,12 @@ impl Sharing {
         Self { shares, digest: codec.state_digest(), is_told }
     }
 
-    /// As [`Codec::encode`], if the job's residual has that `checksum`. `None` leaves the job to the caller.
-    pub fn encode(
-        &self,
-        (codec, regions): (&Codec, &Regions),
-        job: &mut Encode<'_>,
-        checksum: u64,
-    ) -> Option<Encoded> {
+    /// As [`Codec::encode`]. `None` leaves the job to the caller, as one without a checksum is.
+    pub fn encode(&self, (codec, regions): (&Codec, &Regions), job: &mut Encode<'_>) -> Option<Encoded> {
+        let checksum = job.checksum?;
         let other = self.holder(codec, regions, &job.blocks)?;
         let floats = |values: &[f32]| span(regions, bytemuck::cast_slice::<_, u8>(values));
+        let halves = |values: &[u16]| span(regions, bytemuck::cast_slice::<_, u8>(values));
         let gradient = |source: &Option<Source>| match source {
             Some(it) => Some(Some((span(regions, it.bytes)?, it.dtype, it.factor))),
             None => Some(None),
@@ -89,22 +86,20 @@ impl Sharing {
         let request = Request::Encode(EncodeJob {
             step: job.step,
             blocks: job.blocks.clone(),
-            divisor: codec.divisor(),
             gradients: job.gradients.iter().map(gradient).collect::<Option<_>>()?,
-            children: job.children.iter().map(|it| (it.extra_bits, Bytes::new(it.bytes))).collect(),
-            residual: (floats(job.residual)?, checksum),
+            children: job.children.iter().map(|it| (it.sender, it.extra_bits, Bytes::new(it.bytes))).collect(),
+            residual: floats(job.residual)?,
+            recent: halves(job.recent)?,
+            checksum,
             staged: floats(job.staged)?,
-            holdback: match &job.holdback {
-                Some(holdback) => Some((floats(holdback.held)?, floats(holdback.staged)?)),
-                None => None,
-            },
+            staged_recent: halves(job.staged_recent)?,
+            sender: job.sender,
             extra_bits: job.extra_bits,
         });
         self.shares.others[other].ask(|line| {
             let reply: Option<EncodeReply> = exchange(line, &request)?;
-            Ok(reply.map(|EncodeReply { encoded, message, findings }| {
+            Ok(reply.map(|EncodeReply { encoded, message }| {
                 job.message[..message.len()].copy_from_slice(message);
-                codec.absorb(&findings);
                 encoded
             }))
         })?

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ringsum_codec::{Codec, Dtype, Encoded, Fate, Findings, Settings, TensorSpec};
+use ringsum_codec::{Codec, Dtype, Encoded, Fate, Settings, TensorSpec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -16,7 +16,7 @@ pub enum Request<'a> {
     /// Answered with an `Option<EncodeReply>`.
     #[serde(borrow)]
     Encode(EncodeJob<'a>),
-    /// Answered with [`Findings`].
+    /// Answered with [`ringsum_codec::Findings`].
     #[serde(borrow)]
     Decode(DecodeJob<'a>),
 }
@@ -38,7 +38,6 @@ pub struct Attempt<'a> {
     pub state: &'a Bytes,
     pub delivers_all: bool,
     pub fates: Vec<Fate>,
-    pub requests: Vec<u8>,
     /// In values.
     pub region_lens: Vec<usize>,
 }
@@ -52,7 +51,6 @@ impl<'a> Attempt<'a> {
             state: Bytes::new(state),
             delivers_all: codec.delivers_all(),
             fates: codec.fates().to_vec(),
-            requests: codec.requests().to_vec(),
             region_lens: regions.iter().map(|(floats, _)| floats.len()).collect(),
         }
     }
@@ -63,17 +61,17 @@ impl<'a> Attempt<'a> {
 pub struct EncodeJob<'a> {
     pub step: u64,
     pub blocks: Range<usize>,
-    pub divisor: f32,
     /// Each with its type and factor.
     pub gradients: Vec<Option<(Span, Dtype, f32)>>,
-    /// Each with its extra bits.
+    /// Each with its sender and its extra bits.
     #[serde(borrow)]
-    pub children: Vec<(i8, &'a Bytes)>,
-    /// With the checksum that it must have.
-    pub residual: (Span, u64),
+    pub children: Vec<(u32, i8, &'a Bytes)>,
+    pub residual: Span,
+    pub recent: Span,
+    pub checksum: u64,
     pub staged: Span,
-    /// What is held, and what is staged.
-    pub holdback: Option<(Span, Span)>,
+    pub staged_recent: Span,
+    pub sender: u32,
     pub extra_bits: i8,
 }
 
@@ -83,7 +81,6 @@ pub struct EncodeReply<'a> {
     /// Empty if a sparse one takes its place.
     #[serde(borrow)]
     pub message: &'a Bytes,
-    pub findings: Findings,
 }
 
 #[derive(Serialize, Deserialize)]

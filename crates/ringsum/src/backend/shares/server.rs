@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use ringsum_codec::{Codec, Encode, Encoded, Findings, Holdback, Message, Place, Sink, Source};
+use ringsum_codec::{Codec, Encode, Encoded, Findings, Message, Place, Sink, Source};
 use serde_bytes::Bytes;
 
 use super::line::Line;
@@ -38,9 +38,9 @@ fn answer(mut line: Line, server: &RwLock<Server>) -> io::Result<()> {
             }
             Request::Encode(job) => {
                 let done = server.read().encode(job, &mut message);
-                line.send(&done.map(|(encoded, findings)| {
+                line.send(&done.map(|encoded| {
                     let message = Bytes::new(if encoded.sparse.is_some() { &[] } else { &message });
-                    EncodeReply { encoded, message, findings }
+                    EncodeReply { encoded, message }
                 }))?;
             }
             Request::Decode(job) => {
@@ -81,7 +81,6 @@ impl Server {
         codec.load_state(attempt.state).map_err(io::Error::other)?;
         begin(codec, attempt.delivers_all);
         codec.fates_mut().copy_from_slice(&attempt.fates);
-        codec.requests_mut().copy_from_slice(&attempt.requests);
         Ok(attempt.region_lens)
     }
 
@@ -106,14 +105,13 @@ impl Server {
     }
 
     /// `None` if the residual is damaged or a value is bad. The first process deals with those.
-    fn encode(&self, job: EncodeJob, message: &mut Vec<u8>) -> Option<(Encoded, Findings)> {
-        let (codec, (residual, checksum)) = (self.codec(), &job.residual);
+    fn encode(&self, job: EncodeJob, message: &mut Vec<u8>) -> Option<Encoded> {
+        let codec = self.codec();
         // SAFETY: the first process has lent us what its own job would have read.
         let read = |span: &Span| unsafe { &*self.bytes(span) };
         // SAFETY: and what it would have written. It waits for our answer meanwhile.
-        let write = |span: &Span| bytemuck::cast_slice_mut(unsafe { &mut *self.bytes(span) });
+        let write = |span: &Span| unsafe { &mut *self.bytes(span) };
 
-        let residual = bytemuck::cast_slice(read(residual));
         let gradients = job.gradients.iter().map(|gradient| {
             gradient.as_ref().map(|&(ref span, dtype, factor)| Source {
                 dtype,
@@ -122,24 +120,23 @@ impl Server {
             })
         });
         let children =
-            job.children.iter().map(|&(extra_bits, bytes)| Message { extra_bits, bytes });
-        let holdback = job.holdback.as_ref().map(|(held, staged)| Holdback {
-            held: bytemuck::cast_slice(read(held)),
-            staged: write(staged),
-        });
+            job.children.iter().map(|&(sender, extra_bits, bytes)| Message { sender, extra_bits, bytes });
         message.resize(codec.layout().partial_sum_len(job.blocks.clone(), job.extra_bits), 0);
         let encode = Encode {
             step: job.step,
             blocks: job.blocks.clone(),
             gradients: &Vec::from_iter(gradients),
             children: &Vec::from_iter(children),
-            residual,
-            staged: write(&job.staged),
-            holdback,
+            residual: bytemuck::cast_slice(read(&job.residual)),
+            recent: bytemuck::cast_slice(read(&job.recent)),
+            checksum: Some(job.checksum),
+            staged: bytemuck::cast_slice_mut(write(&job.staged)),
+            staged_recent: bytemuck::cast_slice_mut(write(&job.staged_recent)),
+            sender: job.sender,
             extra_bits: job.extra_bits,
             message,
         };
-        codec.encode_apart(encode, *checksum, job.divisor)
+        codec.encode(encode).ok()
     }
 
     fn decode(&self, job: DecodeJob) -> Findings {
@@ -155,7 +152,7 @@ impl Server {
             let bytes = unsafe { &mut *self.bytes(&part) };
             Sink { dtype: *dtype, bytes, factor: job.factor }
         };
-        self.codec().decode_apart(job.step, job.blocks.clone(), job.result, sink)
+        self.codec().decode(job.step, job.blocks.clone(), job.result, sink)
     }
 
     fn bytes(&self, Span { region, bytes }: &Span) -> *mut [u8] {

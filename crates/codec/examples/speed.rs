@@ -2,14 +2,12 @@
 //!
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
-//!     [columns=4096] [children=1] [owned=0] [zero_rows=0] [dtype=bfloat16] [steps=5] \
-//!     [delivers=false] [any key of Settings::tune=...]
+//!     [columns=4096] [children=1] [zero_rows=0] [dtype=bfloat16] [steps=5] \
+//!     [any key of Settings::tune=...]
 //! ```
 //!
-//! `owned` is the share of chunks that have a holdback: one over the number of workers.
 //! `zero_rows` is the share of rows that have no gradient, as in an embedding table.
-//! `delivers` has encoding decode the result too, as an owner's does.
-//! At full size this needs 20 GB of memory.
+//! At full size this needs 24 GB of memory.
 
 use std::error::Error;
 use std::ops::Range;
@@ -21,11 +19,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StudentT;
 use ringsum_codec::{
-    Codec, Dtype, Encode, Holdback, Message, Place, Settings, Sink, Source, TensorSpec, simd_level,
+    Codec, Dtype, Encode, Message, OWNER, Place, Settings, Sink, Source, TensorSpec, simd_level,
 };
 
 const TENSOR_LEN: usize = 4 << 20;
-const CHUNK_BLOCKS: usize = 1024;
+const CHUNK_LEN: usize = 1 << 18;
 const WARM_UP_STEPS: u64 = 2;
 
 struct Options {
@@ -33,24 +31,20 @@ struct Options {
     threads: usize,
     columns: usize,
     children: usize,
-    owned: f64,
     zero_rows: f64,
-    delivers: bool,
     steps: u64,
     dtype: Dtype,
     settings: Settings,
 }
 
 fn options() -> Result<Options, Box<dyn Error>> {
-    let settings = Settings { early_steps: 0, ..Settings::new(2)? };
+    let settings = Settings::new(2)?;
     let mut options = Options {
         values: 1_200_000_000,
         threads: 1,
         columns: 4096,
         children: 1,
-        owned: 0.0,
         zero_rows: 0.0,
-        delivers: false,
         steps: 5,
         dtype: Dtype::Float32,
         settings,
@@ -62,12 +56,10 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "threads" => options.threads = value.parse()?,
             "columns" => options.columns = value.parse()?,
             "children" => options.children = value.parse()?,
-            "owned" => options.owned = value.parse()?,
             "zero_rows" => options.zero_rows = value.parse()?,
-            "delivers" => options.delivers = value.parse()?,
             "steps" => options.steps = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
-            "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
+            "bits" => options.settings = Settings::new(value.parse()?)?,
             _ => options.settings.tune(key, value)?,
         }
     }
@@ -90,8 +82,8 @@ struct Stripe {
     staged: MmapMut,
     sums: MmapMut,
     result: MmapMut,
-    /// Held and staged, for the first chunks.
-    holdbacks: [MmapMut; 2],
+    /// Current and staged.
+    recent: [MmapMut; 2],
     /// Of each chunk's residual.
     checksums: Vec<u64>,
 }
@@ -100,22 +92,22 @@ struct Worker {
     codec: Codec,
     gradients: Vec<MmapMut>,
     children: usize,
-    delivers: bool,
     dtype: Dtype,
 }
 
 impl Worker {
-    fn stripe(&self, blocks: Range<usize>, owned: f64) -> Stripe {
+    fn stripe(&self, blocks: Range<usize>) -> Stripe {
         let layout = self.codec.layout();
-        let chunk = |start: usize| start..blocks.end.min(start + CHUNK_BLOCKS);
+        let chunk_blocks = CHUNK_LEN.div_ceil(layout.values(0..1).len());
+        let chunk = |start: usize| start..blocks.end.min(start + chunk_blocks);
         let bytes = layout.values(blocks.clone()).len() * size_of::<f32>();
         Stripe {
-            chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
+            chunks: blocks.clone().step_by(chunk_blocks).map(chunk).collect(),
             residual: buffer(bytes),
             staged: buffer(bytes),
             sums: buffer(bytes),
-            checksums: vec![0; blocks.len().div_ceil(CHUNK_BLOCKS)],
-            holdbacks: [(); 2].map(|()| buffer((bytes as f64 * owned) as usize)),
+            checksums: vec![0; blocks.len().div_ceil(chunk_blocks)],
+            recent: [(); 2].map(|()| buffer(bytes / 2)),
             result: buffer(layout.result_len(blocks)),
         }
     }
@@ -137,7 +129,7 @@ impl Worker {
 
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
-        let (mut received, [held, next_held]) = (Vec::new(), &mut stripe.holdbacks);
+        let (mut received, [recent, staged_recent]) = (Vec::new(), &mut stripe.recent);
         for ([blocks, values, bytes], checksum) in
             self.places(&stripe.chunks).zip(&mut stripe.checksums)
         {
@@ -145,41 +137,36 @@ impl Worker {
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
             let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
             stripe.result[bytes.clone()].clone_into(&mut received);
-            let place = 4 * values.start..4 * values.end;
-            let holdback = held.get(place.clone()).map(|held| Holdback {
-                held: cast_slice(held),
-                staged: cast_slice_mut(&mut next_held[place]),
-            });
-            let (dtype, size) = (self.dtype, self.dtype.size());
-            let sums = &mut stripe.sums[values.start * size..values.end * size];
-            let delivers = self.delivers && self.codec.owners_place(blocks.clone()).is_some();
             let job = Encode {
                 step,
                 blocks,
                 gradients: &gradients,
-                children: &vec![Message { extra_bits: 0, bytes: &received }; self.children],
+                children: &vec![
+                    Message { sender: OWNER, extra_bits: 0, bytes: &received };
+                    self.children
+                ],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
-                staged: &mut cast_slice_mut(&mut stripe.staged)[values],
-                holdback,
+                recent: &cast_slice(recent)[values.clone()],
+                checksum: Some(*checksum),
+                staged: &mut cast_slice_mut(&mut stripe.staged)[values.clone()],
+                staged_recent: &mut cast_slice_mut(staged_recent)[values],
+                sender: OWNER,
                 extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };
-            let sink = Sink { dtype, bytes: sums, factor: 1.0 };
-            let encoded = match delivers {
-                true => self.codec.encode_and_decode(job, *checksum, sink).map(|it| it.0),
-                false => self.codec.encode_checking(job, *checksum),
-            };
-            *checksum = encoded.expect("finite gradients").checksum;
+            let encoded = self.codec.encode(job).expect("finite gradients");
+            self.codec.absorb(&encoded.findings);
+            *checksum = encoded.checksum;
         }
         std::mem::swap(&mut stripe.residual, &mut stripe.staged);
-        stripe.holdbacks.reverse();
+        stripe.recent.reverse();
     }
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let (dtype, size) = (self.dtype, self.dtype.size());
             let mut sums = &mut stripe.sums[values.start * size..];
-            self.codec.decode_into(
+            let findings = self.codec.decode(
                 step,
                 blocks,
                 &stripe.result[bytes],
@@ -189,6 +176,7 @@ impl Worker {
                     Sink { dtype, bytes, factor: 1.0 }
                 },
             );
+            self.codec.absorb(&findings);
         }
     }
 }
@@ -210,18 +198,8 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options {
-        values,
-        threads,
-        columns,
-        children,
-        owned,
-        zero_rows,
-        delivers,
-        steps,
-        dtype,
-        settings,
-    } = options()?;
+    let Options { values, threads, columns, children, zero_rows, steps, dtype, settings } =
+        options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN.min(values).div_ceil(columns), columns],
@@ -241,11 +219,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(bytes.len())).collect();
     gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(&bytes));
 
-    let mut worker =
-        Worker { codec: Codec::new(tensors, settings, 0), gradients, children, delivers, dtype };
+    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children, dtype };
     let blocks = worker.codec.layout().block_count();
-    let stripe =
-        |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads, owned);
+    let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();
 
     let mut times = [const { Vec::new() }; 4];
@@ -255,7 +231,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             seconds_on_threads(&mut stripes, |stripe| worker.copy(stripe)),
             seconds_on_threads(&mut stripes, |stripe| worker.encode(step, stripe)),
             seconds_on_threads(&mut stripes, |stripe| worker.decode(step, stripe)),
-            seconds(|| worker.codec.commit(false)),
+            seconds(|| worker.codec.commit()),
         ];
         if step >= WARM_UP_STEPS {
             times.iter_mut().zip(step_times).for_each(|(times, time)| times.push(time));

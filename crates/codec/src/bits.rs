@@ -6,12 +6,22 @@ pub fn ones(count: usize) -> u64 {
     u64::MAX.checked_shr(64 - count as u32).unwrap_or(0)
 }
 
-/// Whatever lies past its end reads as zero.
+/// The places of the bits that are set, from the lowest.
+#[inline(always)]
+pub fn places(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (bits != 0).then(|| bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        place
+    })
+}
+
+/// Whatever lies past its end reads as zero, so a string of zeros takes no memory.
 #[derive(Default)]
 pub struct Bits {
     words: Vec<u64>,
     /// Where the next `push` or `take` is.
-    at: usize,
+    pub at: usize,
 }
 
 impl Bits {
@@ -21,29 +31,35 @@ impl Bits {
         Self { words, at: 0 }
     }
 
-    /// All that has been pushed.
+    /// Up to the last that is not zero.
     pub fn bytes(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.words)[..self.at.div_ceil(8)]
+        let bytes: &[u8] = bytemuck::cast_slice(&self.words);
+        &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
     }
 
-    pub fn seek(&mut self, at: usize) -> &mut Self {
-        self.at = at;
-        self
-    }
-
-    /// Overwrites the next `count` bits with `value`, which must fit them.
-    pub fn push(&mut self, value: u64, count: usize) {
-        let (word, shift) = (self.at / 64, self.at % 64);
+    /// Sets the bits of `value`, from place `at` on.
+    pub fn set(&mut self, at: usize, value: u64) {
+        if value == 0 {
+            return;
+        }
+        let (word, pair) = (at / 64, u128::from(value) << (at % 64));
         if self.words.len() < word + 2 {
             self.words.resize(word + 2, 0);
         }
-        let pair = self.pair() & !(u128::from(ones(count)) << shift) | u128::from(value) << shift;
-        (self.words[word], self.words[word + 1]) = (pair as u64, (pair >> 64) as u64);
+        self.words[word] |= pair as u64;
+        self.words[word + 1] |= (pair >> 64) as u64;
+    }
+
+    /// `value` must fit `count` bits.
+    pub fn push(&mut self, value: u64, count: usize) {
+        self.set(self.at, value);
         self.at += count;
     }
 
     pub fn take(&mut self, count: usize) -> u64 {
-        let value = (self.pair() >> (self.at % 64)) as u64 & ones(count);
+        let word = |index| u128::from(self.words.get(index).copied().unwrap_or(0_u64));
+        let pair = word(self.at / 64) | word(self.at / 64 + 1) << 64;
+        let value = (pair >> (self.at % 64)) as u64 & ones(count);
         self.at += count;
         value
     }
@@ -56,10 +72,5 @@ impl Bits {
 
     pub fn take_flag(&mut self) -> bool {
         self.take(1) == 1
-    }
-
-    fn pair(&self) -> u128 {
-        let word = |index| u128::from(self.words.get(index).copied().unwrap_or(0_u64));
-        word(self.at / 64) | word(self.at / 64 + 1) << 64
     }
 }

@@ -1,38 +1,167 @@
-//! One worker's work on one run of blocks, which `compressed` or `plain` performs.
+//! What a worker does to each compressed tile: it adds up, pays, compresses, and books the error.
 
-use crate::context::Context;
-use crate::holdback::Holdback;
-use crate::layout::Run;
-use crate::measure::Measure;
-use crate::outliers::Sieve;
-use crate::source::Source;
-use crate::sparse::{Extras, Part};
+use crate::accounts::Balances;
+use crate::energy::{Factor, Squares, energy};
+use crate::header;
+use crate::job::{Job, Outcome, Scratch, add_to};
+use crate::mask::{self, Mask};
+use crate::memory::{Ahead, Row, get, only, set};
+use crate::message::Writer;
+use crate::rule::{Rule, Terms};
+use crate::simd::{Kernel, Vector, inlined, unrolled};
+use crate::tile::TileCodec;
+use crate::tiling::{ACROSS, SIDE, Window};
 
-/// All but the `sieve` and `largest` are cut to the run.
-pub struct Hop<'a> {
-    pub context: Context<'a>,
-    pub run: Run,
-    pub gradient: Source<'a>,
-    pub sieve: Sieve<'a>,
-    /// The size of the largest value in our whole tensor. Its first call reads them all.
-    pub largest: &'a dyn Fn() -> f32,
-    pub children: &'a [Part<'a>],
-    pub residual: &'a [f32],
-    pub staged: &'a mut [f32],
-    pub holdback: Option<Holdback<'a>>,
-    pub extra_bits: i8,
-    pub message: &'a mut [u8],
-    /// Takes the message's masks, and our own outliers and backlog.
-    pub extras: &'a mut Extras,
+/// It gives `None` if any value is not finite.
+pub struct Hop<'a, 'b, 'c>(pub Job<'a, 'b>, pub Rule, pub &'a mut Writer<'c>);
+
+impl Kernel for Hop<'_, '_, '_> {
+    type Output = Option<Outcome>;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Option<Outcome> {
+        let Self(mut job, rule, writer) = self;
+        let (mut full, mut windows) = (Mask::EMPTY, job.run.windows());
+        while let Some(window) = windows.next() {
+            full.fill(&window);
+            let ahead = &mut job.ahead(window, windows.clone().next());
+            let (input_energy, their_error) = add_up::<V>(&mut job, window, &full, ahead);
+            if !input_energy.is_finite() {
+                return None;
+            }
+            let with_zeros = zeros::<V>(job.scratch, &full, input_energy);
+            let mask = with_zeros.as_ref().unwrap_or(&full);
+            let Some((codec, bytes)) = writer.tile((job.run, &window), mask, &full) else {
+                job.wait::<V>(window);
+                continue;
+            };
+
+            let mut owed = job.read_accounts::<V>(window);
+            if !(owed.residual_energy + f64::from(owed.recent_energy)).is_finite() {
+                return None;
+            }
+            // Where the input is zero both accounts wait. That part of the residual still counts
+            // towards its energy, or it would grow without bound.
+            if with_zeros.is_some() {
+                let waiting;
+                (owed.recent_energy, waiting) = split::<V>(job.scratch, mask, window.height);
+                job.outcome.measure.waiting_energy += waiting;
+            }
+            let debt = owed.residual_energy / input_energy;
+            let terms = rule.terms(owed.recent_energy.into(), debt, codec.noise());
+            let size = input_energy.sqrt();
+            pay::<V>(job.scratch, mask, size, terms, rule.memory);
+            codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
+            let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
+            job.stage_accounts::<V>(window);
+
+            header::write_error((their_error + error) / sent_energy, bytes);
+            let Outcome { measure, has_sent, .. } = &mut job.outcome;
+            *has_sent = true;
+            measure.input_energy += input_energy;
+            measure.error_energy += error;
+            measure.held_error += 2.0 * terms.holdback.unwrap_or(0.0) * their_error;
+            measure.added_energy += sent_energy - input_energy;
+        }
+        job.finish()
+    }
 }
 
-#[derive(Default)]
-pub struct Outcome {
-    pub measure: Measure,
-    /// Of the staged residual.
-    pub checksum: u64,
-    /// Of the residual that was read.
-    pub read_checksum: u64,
-    /// A plain message has some value other than zero.
-    pub has_sent: bool,
+/// Makes the input the gradient plus the children's messages. Gives its energy, and that of their errors.
+#[inline(always)]
+fn add_up<V: Vector>(
+    job: &mut Job<'_, '_>,
+    window: Window,
+    full: &Mask,
+    ahead: &mut Ahead<3>,
+) -> (f64, f64) {
+    let (mut known_energy, mut error) = (Some(job.read_gradient::<V>(window)), 0.0);
+    let Scratch { input, work, .. } = &mut *job.scratch;
+    for child in job.children.iter_mut() {
+        if let Some((codec, bytes)) = child.tile((job.run, &window), full) {
+            let energy = V::call(inlined!(|| {
+                let add = inlined!(|row, values| add_to::<V>(input, row, values));
+                codec.expand(bytes, codec.mask.height(), (work, ahead), add)
+            }));
+            (known_energy, error) = (None, error + header::read_error(bytes) * energy);
+        }
+    }
+    match known_energy {
+        Some(energy) => (energy, error),
+        None => (energy::<V>(&input[..ACROSS * window.height]), error),
+    }
+}
+
+/// The input's mask, unless that is `full`.
+#[inline(always)]
+fn zeros<V: Vector>(scratch: &Scratch, full: &Mask, input_energy: f64) -> Option<Mask> {
+    if input_energy == 0.0 {
+        return Some(Mask::EMPTY);
+    }
+    let mut rows = [0; SIDE];
+    for row in 0..full.height() {
+        rows[row] = mask::live(get::<V>(&scratch.input, row));
+    }
+    (rows != full.rows).then(|| Mask::new(rows))
+}
+
+/// The energy of `recent` where the input is live, and that of the residual where it is not.
+#[inline(always)]
+fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, f64) {
+    V::call(inlined!(move || {
+        let (Balances { residual, recent }, tile) = (&scratch.balances, &mut scratch.work.tile);
+        let mut live = Squares::<V>::new();
+        for row in 0..height {
+            live.add(only(get(recent, row), mask.rows[row]));
+            set(tile, row, only(get::<V>(residual, row), !mask.rows[row]));
+        }
+        (live.total(), energy::<V>(&tile[..ACROSS * height]))
+    }))
+}
+
+/// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`
+/// forget a little, where the input is live.
+#[inline(always)]
+fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, memory: f32) {
+    let (per_size, of_residual) = (Factor::new(1.0 / size), Factor::new(terms.of_residual / size));
+    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback.unwrap_or(0.0) as f32);
+    V::call(inlined!(move || {
+        let Scratch { input, balances: Balances { residual, recent }, work } = scratch;
+        for row in 0..mask.height() {
+            let (input, old) = (per_size.times(get::<V>(input, row)), get::<V>(recent, row));
+            let repaid = of_residual.times(only(get(residual, row), mask.rows[row]));
+            let (slow, live) = (plus(repaid, -holdback, input), only(old, mask.rows[row]));
+            set(&mut work.tile, row, plus(plus(input, 1.0, slow), of_recent, live));
+            let kept = plus(old, memory - 1.0, live);
+            set(recent, row, if terms.holdback.is_some() { plus(kept, 1.0, slow) } else { kept });
+        }
+    }));
+}
+
+/// Adds the error of a tile's `bytes` to both accounts. Gives its energy, and that of what was sent.
+#[inline(always)]
+fn book<V: Vector>(
+    Scratch { input, balances, work }: &mut Scratch,
+    (codec, bytes): (TileCodec<'_>, &[u8]),
+    size: f64,
+    ahead: &mut Ahead<3>,
+) -> (f64, f64) {
+    V::call(inlined!(move || {
+        let (per_size, mut errors) = (Factor::new(1.0 / size), Squares::<V>::new());
+        let each = inlined!(|row: usize, sent| {
+            let error = plus(get::<V>(input, row), -1.0, sent);
+            add_to(&mut balances.residual, row, error);
+            add_to(&mut balances.recent, row, per_size.times(error));
+            errors.add(per_size.times(error));
+        });
+        let sent_energy = codec.expand(bytes, codec.mask.height(), (work, ahead), each);
+        (f64::from(errors.total()) * size * size, sent_energy)
+    }))
+}
+
+/// `a + factor * b`
+#[inline(always)]
+fn plus<V: Vector>(mut a: Row<V>, factor: f32, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = b[i].mul_add(V::splat(factor), a[i]));
+    a
 }

@@ -1,26 +1,21 @@
 //! Where each block lies: in its tensor, in a model-shaped buffer and in a message.
 
+use std::array::from_fn;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message;
-use crate::settings::PLAIN_BITS;
+use crate::grid::Grid;
+use crate::mask::Mask;
+use crate::random::Key;
+use crate::settings::{HOP_WIDTHS, LEAST_EXTRA_BITS, PLAIN_BITS, Settings};
 use crate::simd::LANES;
-use crate::widening::MOST_BITS;
+use crate::tile::{Format, TileCodec};
+use crate::tiling::{Tiling, Window, Windows};
 
-/// Values in a block. Only the last block of a tensor may hold fewer.
-pub const BLOCK_LEN: usize = 256;
-
-/// Up to this many values cost little more as float32 than the shortest compressed block does.
-const PLAIN_TAIL_LEN: usize = 8;
-const SHORTEST_ROTATION: usize = 64;
-
-/// The most bits that a hop may carry beyond the result's width.
-pub const MOST_EXTRA_BITS: i8 = 4;
-/// A first hop may carry a bit fewer than the result: see [`crate::Settings::narrow_first_hops`].
-pub const LEAST_EXTRA_BITS: i8 = -1;
+/// A tensor of up to this many values always travels as float32.
+const MOST_PLAIN_VALUES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TensorSpec {
@@ -41,187 +36,159 @@ impl TensorSpec {
     pub fn value_count(&self) -> usize {
         self.shape.iter().product()
     }
+
+    fn usual_bits(&self, job_bits: u8) -> u8 {
+        if self.exact { PLAIN_BITS } else { self.bits.unwrap_or(job_bits) }
+    }
 }
 
-/// What so many values are padded to, to be compressed.
-#[inline(always)]
-pub(crate) fn rotation_len(values: usize) -> usize {
-    values.next_power_of_two().max(SHORTEST_ROTATION)
-}
-
-/// How a tensor travels in one step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Width {
-    /// See `widening` for the bits beyond its usual ones.
-    Ordinary {
-        extra_bits: u8,
-    },
-    Flush {
-        bits: u8,
-    },
-}
-
-impl Width {
-    const USUAL: Self = Self::Ordinary { extra_bits: 0 };
-}
-
-/// How a block travels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Form {
-    Plain,
-    /// Padded with zeros to this many vectors: 4, 8 or 16.
-    Compressed {
-        vectors: usize,
-    },
-}
-
-/// Adjacent blocks of one tensor, all of one length.
-#[derive(Clone, Copy, Debug)]
+/// Adjacent blocks of one tensor.
+#[derive(Clone, Debug)]
 pub(crate) struct Run {
     pub tensor: usize,
-    /// The first block's number in the whole model.
-    pub first_block: usize,
-    pub blocks: usize,
-    /// The first value's place in the tensor.
+    /// Where it lies in its tensor.
+    pub values: Range<usize>,
+    /// Where it starts in a model-shaped buffer.
     pub start: usize,
-    pub block_len: usize,
-    pub form: Form,
-    /// It is plain in every step, and not just in a flush.
+    pub tiling: Tiling,
+    /// It is float32 in every step, and so has no `recent`.
     pub is_always_plain: bool,
-    /// The length of each block in a buffer: a whole number of cache lines.
-    pub padded_block_len: usize,
-    /// The width of this step's result.
-    pub bits: u8,
-    /// No hop is narrower. It is `bits` in a flush, and for a tensor with a width of its own.
-    pub least_bits: u8,
-    pub is_flush: bool,
+    /// By a hop's extra bits. `None` if it is float32 in this step.
+    formats: Option<[Format; HOP_WIDTHS]>,
 }
 
 impl Run {
-    /// Where it lies in its tensor.
-    pub fn values(&self) -> Range<usize> {
-        self.start..self.start + self.blocks * self.block_len
+    pub fn format(&self, extra_bits: i8) -> Option<Format> {
+        self.formats.map(|formats| formats[(extra_bits - LEAST_EXTRA_BITS) as usize])
     }
 
-    /// The width of a compressed block on its way to the owner.
+    /// Where it lies in a buffer that is cut to start at `origin`.
+    pub fn in_buffer(&self, origin: usize) -> Range<usize> {
+        self.start - origin..self.start - origin + self.values.len()
+    }
+
     #[inline(always)]
-    pub fn hop_bits(&self, extra_bits: i8) -> u8 {
-        self.bits.saturating_add_signed(extra_bits).max(self.least_bits).min(8)
+    pub fn windows(&self) -> Windows {
+        self.tiling.windows(self.values.len())
     }
 
-    pub fn block_message_len(&self, extra_bits: i8) -> usize {
-        match self.form {
-            Form::Plain => self.block_len * size_of::<f32>(),
-            Form::Compressed { vectors } => message::block_len(vectors, self.hop_bits(extra_bits)),
-        }
+    /// Where a tile starts in a model-shaped buffer, which tells it from all others.
+    #[inline(always)]
+    pub fn place_of(&self, window: &Window) -> usize {
+        self.start + window.start
     }
 }
 
-/// The place of a block, counted from some earlier one.
+/// The size of some blocks, or the place after them.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Offset {
+struct Extent {
     blocks: usize,
+    /// In a buffer.
     values: usize,
-    /// For each number of extra bits, from the least.
-    bytes: [usize; (MOST_EXTRA_BITS - LEAST_EXTRA_BITS + 1) as usize],
+    /// In a message, by a hop's extra bits.
+    bytes: [usize; HOP_WIDTHS],
+    /// In a flush.
+    plain_bytes: usize,
 }
 
-impl Offset {
-    /// In a message with this many extra bits.
-    #[inline(always)]
-    pub fn bytes(&self, extra_bits: i8) -> usize {
-        self.bytes[(extra_bits - LEAST_EXTRA_BITS) as usize]
-    }
-
-    /// Where `run` lies in a message, if it starts here.
-    pub fn bytes_of(&self, run: &Run, extra_bits: i8) -> Range<usize> {
-        let start = self.bytes(extra_bits);
-        start..start + run.blocks * run.block_message_len(extra_bits)
-    }
-
-    /// Where `run` lies in a buffer, if it starts here.
-    pub fn values_of(&self, run: &Run) -> Range<usize> {
-        self.values..self.values + run.blocks * run.padded_block_len
-    }
-
-    pub fn after(self, run: Run) -> Self {
-        Self {
-            blocks: self.blocks + run.blocks,
-            values: self.values_of(&run).end,
-            bytes: std::array::from_fn(|i| self.bytes_of(&run, LEAST_EXTRA_BITS + i as i8).end),
+impl Extent {
+    /// Of one block with so many values.
+    fn of_block(values: usize, tiling: Tiling, formats: Option<[Format; HOP_WIDTHS]>) -> Self {
+        let (plain_bytes, mut full) = (values * size_of::<f32>(), Mask::EMPTY);
+        let mut bytes = [if formats.is_some() { 0 } else { plain_bytes }; HOP_WIDTHS];
+        for window in tiling.windows(values) {
+            full.fill(&window);
+            for (bytes, &format) in bytes.iter_mut().zip(formats.iter().flatten()) {
+                *bytes += TileCodec::new(format, &full, &full, Key(0)).len();
+            }
         }
+        Self { blocks: usize::from(values > 0), values, bytes, plain_bytes }
+    }
+
+    fn plus(self, times: usize, other: &Self) -> Self {
+        Self {
+            blocks: self.blocks + times * other.blocks,
+            values: self.values + times * other.values,
+            bytes: from_fn(|i| self.bytes[i] + times * other.bytes[i]),
+            plain_bytes: self.plain_bytes + times * other.plain_bytes,
+        }
+    }
+}
+
+/// How a tensor is cut and sent in an ordinary step.
+#[derive(Debug)]
+struct Cut {
+    tiling: Tiling,
+    formats: Option<[Format; HOP_WIDTHS]>,
+    /// Of each block but the last.
+    block: Extent,
+}
+
+impl Cut {
+    fn new(spec: &TensorSpec, settings: &Settings) -> Self {
+        let bits = spec.usual_bits(settings.bits);
+        let is_plain = bits == PLAIN_BITS || spec.value_count() <= MOST_PLAIN_VALUES;
+        let tiling = if is_plain { Tiling::PLAIN } else { Tiling::of(&spec.shape) };
+        let format = |index: usize| {
+            // No hop narrows a tensor that has a width of its own.
+            let own = |bits: u8| 1 << (bits + (index as i8 + LEAST_EXTRA_BITS).max(0) as u8).min(8);
+            let grid = Grid::with_levels(spec.bits.map_or(settings.levels[index], own));
+            let (has_scales, is_matrix) = (settings.row_column_scales, tiling.is_matrix);
+            Format { grid: grid.expect("widths have been checked"), bits, has_scales, is_matrix }
+        };
+        let formats = (!is_plain).then(|| from_fn(format));
+        let len = tiling.block_len().min(spec.value_count());
+        Self { tiling, formats, block: Extent::of_block(len, tiling, formats) }
     }
 }
 
 /// Blocks are numbered through the tensors in order. Nothing here depends on the ring.
 ///
-/// Blocks and buffers are the same in every step. Messages are longer in one that flushes or widens
-/// a tensor.
+/// Blocks and buffers are the same in every step. Messages are longer in a flush.
 #[derive(Clone, Debug)]
 pub struct Layout {
     tensors: Arc<[TensorSpec]>,
-    job_bits: u8,
-    /// By tensor, in this step.
-    widths: Vec<Width>,
+    cuts: Arc<[Cut]>,
     /// Where each tensor starts, and then where the last one ends.
-    offsets: Vec<Offset>,
+    offsets: Arc<[Extent]>,
+    job_bits: u8,
+    pub(crate) is_flush: bool,
 }
 
 impl Layout {
     /// Of an ordinary step.
-    pub fn new(tensors: Vec<TensorSpec>, job_bits: u8) -> Self {
-        let (widths, offsets) = (vec![Width::USUAL; tensors.len()], vec![Offset::default()]);
-        let mut layout = Self { tensors: tensors.into(), job_bits, widths, offsets };
-        layout.place_tensors();
-        layout
-    }
-
-    pub(crate) fn set_widths(&mut self, widths: impl Iterator<Item = Width> + Clone) {
-        if !widths.clone().eq(self.widths.iter().copied()) {
-            self.widths = widths.collect();
-            self.place_tensors();
+    pub fn new(tensors: Vec<TensorSpec>, settings: &Settings) -> Self {
+        let cuts: Arc<[Cut]> = tensors.iter().map(|spec| Cut::new(spec, settings)).collect();
+        let (mut end, mut offsets) = (Extent::default(), vec![Extent::default()]);
+        for (spec, Cut { tiling, formats, block }) in tensors.iter().zip(&*cuts) {
+            let whole = spec.value_count().checked_div(block.values).unwrap_or(0);
+            let last = spec.value_count() - whole * block.values;
+            end = end.plus(whole, block).plus(1, &Extent::of_block(last, *tiling, *formats));
+            end.values = end.values.next_multiple_of(LANES);
+            offsets.push(end);
         }
-    }
-
-    fn place_tensors(&mut self) {
-        self.offsets.truncate(1);
-        for tensor in 0..self.tensors.len() {
-            let blocks = self.tensors[tensor].value_count().div_ceil(BLOCK_LEN);
-            let end = self.tensor_runs(tensor, 0..blocks).fold(self.offsets[tensor], Offset::after);
-            self.offsets.push(end);
-        }
+        let (tensors, offsets) = (tensors.into(), offsets.into());
+        Self { tensors, cuts, offsets, job_bits: settings.bits, is_flush: false }
     }
 
     /// Whether this step's messages have their usual lengths.
     pub fn is_usual(&self) -> bool {
-        self.widths.iter().all(|&width| width == Width::USUAL)
+        !self.is_flush
     }
 
-    /// Whether this step flushes any tensor.
+    /// Whether this step sends every tensor as float32, to deliver residuals.
     pub fn is_flush(&self) -> bool {
-        (0..self.tensors.len()).any(|tensor| self.flush_bits(tensor).is_some())
-    }
-
-    pub fn flush_bits(&self, tensor: usize) -> Option<u8> {
-        match self.widths[tensor] {
-            Width::Flush { bits } => Some(bits),
-            Width::Ordinary { .. } => None,
-        }
+        self.is_flush
     }
 
     /// The width of a tensor's result in this step.
     pub fn bits(&self, tensor: usize) -> u8 {
-        let usual = self.usual_bits(tensor);
-        usual.max(match self.widths[tensor] {
-            Width::Flush { bits } => bits,
-            Width::Ordinary { extra_bits } => (usual + extra_bits).min(MOST_BITS),
-        })
+        if self.is_flush { PLAIN_BITS } else { self.usual_bits(tensor) }
     }
 
     /// The width of a tensor's result in an ordinary step.
     pub fn usual_bits(&self, tensor: usize) -> u8 {
-        let spec = &self.tensors[tensor];
-        if spec.exact { PLAIN_BITS } else { spec.bits.unwrap_or(self.job_bits) }
+        self.tensors[tensor].usual_bits(self.job_bits)
     }
 
     /// The least of all tensors' usual widths.
@@ -237,7 +204,7 @@ impl Layout {
         self.offsets[self.tensors.len()].blocks
     }
 
-    /// Floats in a model-shaped buffer, with the padding between tensors, which stays zero.
+    /// Values in a model-shaped buffer, with the padding between tensors, which is never written.
     pub fn buffer_len(&self) -> usize {
         self.offsets[self.tensors.len()].values
     }
@@ -285,53 +252,32 @@ impl Layout {
 
     /// Bytes in the blocks' message on a hop towards their owner.
     pub fn partial_sum_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
-        self.offset(blocks.end).bytes(extra_bits) - self.offset(blocks.start).bytes(extra_bits)
+        let bytes_before = |block| match self.offset(block) {
+            offset if self.is_flush => offset.plain_bytes,
+            offset => offset.bytes[(extra_bits - LEAST_EXTRA_BITS) as usize],
+        };
+        bytes_before(blocks.end) - bytes_before(blocks.start)
     }
 
+    /// One for each tensor that has any of the blocks.
     pub(crate) fn runs(&self, blocks: Range<usize>) -> impl Iterator<Item = Run> {
-        self.tensors_in(blocks.clone()).flat_map(move |tensor| {
-            let own = self.tensor_blocks(tensor);
-            let (start, end) = (blocks.start.max(own.start), blocks.end.min(own.end));
-            self.tensor_runs(tensor, start - own.start..end - own.start)
-        })
-    }
-
-    /// The full blocks and then the short one, if any, among `indices` of a tensor's blocks.
-    fn tensor_runs(&self, tensor: usize, indices: Range<usize>) -> impl Iterator<Item = Run> {
-        let spec = &self.tensors[tensor];
-        let (full_blocks, tail_len) =
-            (spec.value_count() / BLOCK_LEN, spec.value_count() % BLOCK_LEN);
-        let (usual_bits, flush) = (self.usual_bits(tensor), self.flush_bits(tensor));
-        let bits = self.bits(tensor);
-        let may_narrow = spec.bits.is_none() && flush.is_none() && bits > 1;
-        let run = |indices: Range<usize>, block_len: usize| {
-            let is_always_plain = usual_bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN;
-            let padded_block_len = if is_always_plain {
-                block_len.next_multiple_of(LANES)
-            } else {
-                rotation_len(block_len)
-            };
+        let run = move |tensor: usize, blocks: &Range<usize>| {
+            let (first, cut) = (&self.offsets[tensor], &self.cuts[tensor]);
+            let [start, end] = [blocks.start, blocks.end].map(|block| {
+                let values = block.saturating_sub(first.blocks) * cut.block.values;
+                values.min(self.tensors[tensor].value_count())
+            });
             Run {
                 tensor,
-                first_block: self.offsets[tensor].blocks + indices.start,
-                blocks: indices.len(),
-                start: indices.start * BLOCK_LEN,
-                block_len,
-                form: if is_always_plain || bits == PLAIN_BITS {
-                    Form::Plain
-                } else {
-                    Form::Compressed { vectors: padded_block_len / LANES }
-                },
-                is_always_plain,
-                padded_block_len,
-                bits,
-                least_bits: bits - u8::from(may_narrow),
-                is_flush: flush.is_some(),
+                values: start..end,
+                start: first.values + start,
+                tiling: cut.tiling,
+                is_always_plain: cut.formats.is_none(),
+                formats: cut.formats.filter(|_| !self.is_flush),
             }
         };
-        let full = run(indices.start..indices.end.min(full_blocks), BLOCK_LEN);
-        let tail = run(indices.start.max(full_blocks)..indices.end, tail_len);
-        [full, tail].into_iter().filter(|run| run.blocks > 0)
+        let runs = self.tensors_in(blocks.clone()).map(move |tensor| run(tensor, &blocks));
+        runs.filter(|run| !run.values.is_empty())
     }
 
     /// The tensor that holds `block`, or the number of tensors for the block after the last.
@@ -340,12 +286,9 @@ impl Layout {
         self.offsets.partition_point(|offset| offset.blocks <= block) - 1
     }
 
-    fn offset(&self, block: usize) -> Offset {
+    fn offset(&self, block: usize) -> Extent {
         let tensor = self.tensor_of(block);
         let start = self.offsets[tensor];
-        if block == start.blocks {
-            return start;
-        }
-        self.tensor_runs(tensor, 0..block - start.blocks).fold(start, Offset::after)
+        self.cuts.get(tensor).map_or(start, |cut| start.plus(block - start.blocks, &cut.block))
     }
 }

@@ -1,132 +1,108 @@
-//! Which values of a block are exactly zero.
+//! Which values of a tile are *live*: those that exist and are not exactly zero.
 //!
-//! A rotation spreads a block's error over all its values. So a block that has zeros travels with a
-//! mask of them, and decodes to zero there. Whatever the residual holds in those places waits.
+//! Only live values are rotated and sent, and the others decode to zero. So a tile at a tensor's
+//! edge, one with idle rows and a pruned one are all the same case, and none is padded.
 
-use std::array::from_fn;
+use crate::bits::{ones, places};
+use crate::memory::Row;
+use crate::simd::{LANES, Vector, inlined, unrolled};
+use crate::tiling::{ACROSS, SIDE, Tile, Window};
 
-use crate::bits::{Bits, ones};
-use crate::simd::{LANES, Vector, rarely};
-use crate::vectors::Values;
+/// For each row, a bit for each live value.
+pub type Rows = [u64; SIDE];
 
-/// A bit for each value, which is set if that is zero. The others are *live*.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(transparent)]
-pub struct Mask([u64; 4]);
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mask {
+    pub rows: Rows,
+    /// A bit for each that has a live value.
+    pub live_rows: u64,
+    pub live_columns: u64,
+    pub count: usize,
+    /// The live values come first in a [`Tile`], so they need not be gathered.
+    pub is_prefix: bool,
+}
 
 impl Mask {
-    pub const NONE: Self = Self([0; 4]);
+    pub const EMPTY: Self =
+        Self { rows: [0; SIDE], live_rows: 0, live_columns: 0, count: 0, is_prefix: true };
 
-    /// The first `len` values.
-    #[inline(always)]
-    pub fn first(len: usize) -> Self {
-        Self(from_fn(|word| ones(len.saturating_sub(64 * word).min(64))))
-    }
-
-    #[inline(always)]
-    pub fn of_places(has: impl Fn(usize) -> bool) -> Self {
-        Self(from_fn(|word| {
-            (0..64).fold(0, |all, bit| all | u64::from(has(64 * word + bit)) << bit)
-        }))
-    }
-
-    /// The zeros among the first `len` values, if there are any.
-    #[inline(always)]
-    pub fn of<V: Vector, const N: usize>(values: &Values<N>, len: usize) -> Option<Self> {
-        if !V::may_have_zero(values) {
-            return None;
+    pub fn new(rows: Rows) -> Self {
+        let mut mask = Self { rows, ..Self::EMPTY };
+        for (index, row) in rows.into_iter().enumerate().filter(|&(_, row)| row != 0) {
+            mask.is_prefix &= mask.count == index * SIDE && row & row.wrapping_add(1) == 0;
+            mask.live_rows |= 1 << index;
+            mask.live_columns |= row;
+            mask.count += row.count_ones() as usize;
         }
-        rarely();
-        let (values, mut vectors) = (std::hint::black_box(values), [0_u16; LANES]);
-        for i in 0..N {
-            vectors[i] = V::load(&values[i]).zero_lanes();
+        mask
+    }
+
+    /// Makes this the mask of a tile that has no zeros. It is often that already.
+    #[inline(always)]
+    pub fn fill(&mut self, window: &Window) {
+        if (self.count, self.rows[0]) != (window.len(), ones(window.row(0).len())) {
+            let mut rows = [0; SIDE];
+            (0..window.height).for_each(|row| rows[row] = ones(window.row(row).len()));
+            *self = Self::new(rows);
         }
-        Self(bytemuck::cast(vectors)).part(0, len).unless_none()
     }
 
+    /// The rows up to the last live one.
     #[inline(always)]
-    pub fn unless_none(self) -> Option<Self> {
-        (self != Self::NONE).then_some(self)
+    pub fn height(&self) -> usize {
+        SIDE - self.live_rows.leading_zeros() as usize
     }
 
-    /// The block's vector `i`, with zeros in our places.
+    /// That the live values fill.
     #[inline(always)]
-    pub fn clear<V: Vector>(&self, i: usize, vector: V) -> V {
-        vector.clear_lanes(bytemuck::cast_ref::<_, [u16; LANES]>(&self.0)[i])
+    pub fn vectors(&self) -> usize {
+        self.count.div_ceil(LANES)
     }
 
+    /// Whether a live row and a live column may cross at a zero.
     #[inline(always)]
-    pub fn count(self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    pub fn is_scattered(&self) -> bool {
+        self.count != (self.live_rows.count_ones() * self.live_columns.count_ones()) as usize
     }
 
+    /// Puts the live values one after another, and fills their last vector with zeros.
     #[inline(always)]
-    pub fn xor(self, other: Self) -> Self {
-        Self(from_fn(|word| self.0[word] ^ other.0[word]))
-    }
-
-    pub fn flip(&mut self, place: u8) {
-        self.0[usize::from(place / 64)] ^= 1 << (place % 64);
-    }
-
-    /// In order.
-    #[inline(always)]
-    pub fn for_each_place(self, mut visit: impl FnMut(usize)) {
-        for (index, mut word) in self.0.into_iter().enumerate() {
-            while word != 0 {
-                visit(64 * index + word.trailing_zeros() as usize);
-                word &= word - 1;
+    pub fn gather<V: Vector>(&self, tile: &Tile, gathered: &mut Tile) {
+        V::call(inlined!(|| {
+            let (to, mut at) = (bytemuck::cast_slice_mut::<_, f32>(gathered), 0);
+            for row in places(self.live_rows) {
+                unrolled!(|i| {
+                    let lanes = (self.rows[row] >> (LANES * i)) as u16;
+                    let room = to[at..].first_chunk_mut().expect("no value moves up");
+                    *room = V::load(&tile[ACROSS * row + i].0).compress(lanes).to_array();
+                    at += lanes.count_ones() as usize;
+                });
             }
-        }
+            to[at..at.next_multiple_of(LANES)].fill(0.0);
+        }));
     }
 
-    /// Of `len` values from `start`, as if they came first.
+    /// Undoes [`Mask::gather`], but leaves the rows that are not live as they are.
     #[inline(always)]
-    pub fn part(self, start: usize, len: usize) -> Self {
-        let word = |index: usize| u128::from(self.0.get(start / 64 + index).copied().unwrap_or(0));
-        let kept = Self::first(len);
-        Self(from_fn(|i| ((word(i) | word(i + 1) << 64) >> (start % 64)) as u64 & kept.0[i]))
-    }
-
-    /// Undoes [`Mask::part`].
-    pub fn moved_to(self, start: usize) -> Self {
-        let word = |index: usize, back: usize| {
-            index.checked_sub(start / 64 + back).map_or(0, |index| u128::from(self.0[index]))
-        };
-        Self(from_fn(|i| ((word(i, 0) << 64 | word(i, 1)) >> (64 - start % 64)) as u64))
-    }
-
-    /// One bit for each of `len` values.
-    pub fn write(self, len: usize, bits: &mut Bits) {
-        for word in 0..len.div_ceil(64) {
-            bits.push(self.0[word], (len - 64 * word).min(64));
-        }
-    }
-
-    pub fn read(len: usize, bits: &mut Bits) -> Self {
-        Self(from_fn(|word| bits.take(len.saturating_sub(64 * word).min(64))))
+    pub fn scatter<V: Vector>(&self, gathered: &Tile, tile: &mut Tile) {
+        V::call(inlined!(|| {
+            let (from, mut at) = (bytemuck::cast_slice::<_, f32>(gathered), 0);
+            for row in places(self.live_rows) {
+                unrolled!(|i| {
+                    let lanes = (self.rows[row] >> (LANES * i)) as u16;
+                    let next = V::load(from[at..].first_chunk().expect("no value moves down"));
+                    tile[ACROSS * row + i].0 = next.expand(lanes).to_array();
+                    at += lanes.count_ones() as usize;
+                });
+            }
+        }));
     }
 }
 
-/// The masks of a run's blocks. It takes no memory until one of them has a zero.
-#[derive(Clone, Debug, Default)]
-pub struct Masks(Vec<Mask>);
-
-impl Masks {
-    pub const NONE: Self = Self(Vec::new());
-
-    #[inline(always)]
-    pub fn get(&self, index: usize) -> Option<&Mask> {
-        self.0.get(index).filter(|&mask| *mask != Mask::NONE)
-    }
-
-    /// In order.
-    pub fn push(&mut self, index: usize, mask: Mask) {
-        self.0.resize(index, Mask::NONE);
-        self.0.push(mask);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
+/// A bit for each value that is not zero.
+#[inline(always)]
+pub fn live<V: Vector>(row: Row<V>) -> u64 {
+    let mut zeros = 0;
+    unrolled!(|i| zeros |= u64::from(row[i].zero_lanes()) << (LANES * i));
+    !zeros
 }

@@ -1,108 +1,104 @@
-//! Writes a run's masks in few bits, and reads them again.
+//! Writes the masks of a tensor's tiles in few bits, and reads them again.
 //!
-//! Zeros mostly fill rows or columns. So a mask is cut where rows end, and each part is all zeros,
-//! or as in the row above, for a bit or two. Any other is a short list of places, or else a bit
-//! for each value.
+//! A tile with no zeros takes one bit, which is 0. An empty one takes two, and one like the last
+//! three. Any other lists its live rows and columns, and then the rows that have further zeros.
 
-use crate::bits::Bits;
-use crate::layout::{BLOCK_LEN, Layout, Run};
+use crate::bits::{Bits, ones, places};
 use crate::mask::Mask;
+use crate::tiling::SIDE;
 
-/// A row of this length pays little for its bit or two.
-const LONG_ROW: usize = 32;
-/// Shorter rows are taken several at a time.
-const SHORTEST_ROW: usize = 8;
-const GUESS_BITS: usize = 2;
-const COUNT_BITS: usize = 5;
-const PLACE_BITS: usize = 8;
+/// A row is told by one of three short lists of places, or else by a bit for each value.
+const KIND_BITS: usize = 2;
+const COUNT_BITS: usize = 4;
+const PLACE_BITS: usize = 6;
 
-pub struct MaskCode {
-    run: Run,
-    columns: usize,
-    /// By column, whether it was zero in the last row that had both zeros and other values. A run
-    /// that is shorter than a row has no use for that.
-    above: Option<Bits>,
-}
+/// It remembers the last mask that was spelled out.
+pub struct MaskCode(Mask);
 
 impl MaskCode {
-    pub fn new(layout: &Layout, run: Run) -> Self {
-        let columns = row_len(&layout.tensors()[run.tensor].shape);
-        Self { run, columns, above: (columns < run.values().len()).then(Bits::default) }
-    }
+    pub const NEW: Self = Self(Mask::EMPTY);
 
-    /// Blocks are written in order, and any may be left out.
-    pub fn write(&mut self, index: usize, mask: Mask, bits: &mut Bits) {
-        for (start, column, len) in parts(self.run, self.columns, index) {
-            let (part, guesses) = (mask.part(start, len), self.guesses(column, len));
-            if bits.push_flag(part == guesses[0]) || bits.push_flag(part == guesses[1]) {
-                continue;
+    /// `full` is the tile's mask if it has no zeros.
+    pub fn write(&mut self, mask: &Mask, full: &Mask, bits: &mut Bits) {
+        if !bits.push_flag(mask.count != full.count)
+            || bits.push_flag(mask.count == 0)
+            || bits.push_flag(*mask == self.0)
+        {
+            return;
+        }
+        self.0.clone_from(mask);
+        for (live, all) in
+            [(mask.live_rows, full.live_rows), (mask.live_columns, full.live_columns)]
+        {
+            if bits.push_flag(live != all) {
+                bits.push(live, all.count_ones() as usize);
             }
-            let misses = guesses.map(|guess| guess.xor(part)).into_iter().zip(0..);
-            let (misses, guess) = misses.min_by_key(|(it, _)| it.count()).expect("there are three");
-            if COUNT_BITS + PLACE_BITS * misses.count() < len {
-                bits.push(guess, GUESS_BITS);
-                bits.push(misses.count() as u64, COUNT_BITS);
-                misses.for_each_place(|place| bits.push(place as u64, PLACE_BITS));
-            } else {
-                bits.push(guesses.len() as u64, GUESS_BITS);
-                part.write(len, bits);
+        }
+        let crossing = |row: usize| mask.live_columns & full.rows[row];
+        if !bits.push_flag(places(mask.live_rows).any(|row| mask.rows[row] != crossing(row))) {
+            return;
+        }
+        for row in places(mask.live_rows) {
+            if bits.push_flag(mask.rows[row] != crossing(row)) {
+                write_row(mask.rows[row], crossing(row), bits);
             }
-            self.remember(column, len, part);
         }
     }
 
-    pub fn read(&mut self, index: usize, bits: &mut Bits) -> Mask {
-        let mut mask = Mask::NONE;
-        for (start, column, len) in parts(self.run, self.columns, index) {
-            mask = mask.xor(self.read_part(column, len, bits).moved_to(start));
+    /// Any bits give a mask that lies within `full`.
+    pub fn read<'a>(&'a mut self, full: &'a Mask, bits: &mut Bits) -> &'a Mask {
+        if !bits.take_flag() {
+            return full;
         }
-        mask
-    }
-
-    fn read_part(&mut self, column: usize, len: usize, bits: &mut Bits) -> Mask {
-        let guesses = self.guesses(column, len);
-        if let Some(&guess) = guesses[..2].iter().find(|_| bits.take_flag()) {
-            return guess;
+        if bits.take_flag() {
+            return &Mask::EMPTY;
         }
-        let part = match guesses.get(bits.take(GUESS_BITS) as usize).copied() {
-            Some(mut guess) => {
-                (0..bits.take(COUNT_BITS)).for_each(|_| guess.flip(bits.take(PLACE_BITS) as u8));
-                guess.part(0, len)
+        if bits.take_flag() {
+            let fits = (0..SIDE).all(|row| self.0.rows[row] & !full.rows[row] == 0);
+            return if fits { &self.0 } else { &Mask::EMPTY };
+        }
+        let [live_rows, live_columns] = [full.live_rows, full.live_columns]
+            .map(|all| if bits.take_flag() { bits.take(all.count_ones() as usize) } else { all });
+        let (mut rows, is_scattered) = ([0; SIDE], bits.take_flag());
+        for row in places(live_rows) {
+            rows[row] = live_columns & full.rows[row];
+            if is_scattered && bits.take_flag() {
+                rows[row] &= read_row(rows[row], bits);
             }
-            None => Mask::read(len, bits),
-        };
-        self.remember(column, len, part);
-        part
-    }
-
-    fn guesses(&mut self, column: usize, len: usize) -> [Mask; 3] {
-        let above = self.above.as_mut().map(|above| Mask::read(len, above.seek(column)));
-        [above.unwrap_or_default(), Mask::first(len), Mask::NONE]
-    }
-
-    fn remember(&mut self, column: usize, len: usize, part: Mask) {
-        self.above.iter_mut().for_each(|above| part.write(len, above.seek(column)));
+        }
+        self.0 = Mask::new(rows);
+        &self.0
     }
 }
 
-/// For each row that a block has values of: their start in the block, first column and count.
-fn parts(run: Run, columns: usize, index: usize) -> impl Iterator<Item = (usize, usize, usize)> {
-    let (mut start, mut column) = (0, (run.start + index * BLOCK_LEN) % columns);
-    std::iter::from_fn(move || {
-        let part @ (_, _, len) = (start, column, (run.block_len - start).min(columns - column));
-        (start, column) = (start + len, 0);
-        (len > 0).then_some(part)
-    })
+/// The lists are of the zeros among `all`, of the live values, and of the edges between the two.
+fn write_row(live: u64, all: u64, bits: &mut Bits) {
+    let lists = [all ^ live, live, live ^ live << 1].into_iter().zip(0..);
+    let (list, kind) = lists.min_by_key(|(list, _)| list.count_ones()).expect("there are three");
+    let count = list.count_ones() as usize;
+    if COUNT_BITS + PLACE_BITS * count < reach(all) {
+        bits.push(kind | (count as u64) << KIND_BITS, KIND_BITS + COUNT_BITS);
+        places(list).for_each(|place| bits.push(place as u64, PLACE_BITS));
+    } else {
+        bits.push(ones(KIND_BITS), KIND_BITS);
+        bits.push(live, reach(all));
+    }
 }
 
-/// As few of a tensor's last dimensions as make a row that is long enough.
-fn row_len(shape: &[usize]) -> usize {
-    let mut len = 1;
-    for side in shape.iter().skip(1).rev() {
-        len *= side;
-        if len >= LONG_ROW {
-            return len;
-        }
+fn read_row(all: u64, bits: &mut Bits) -> u64 {
+    let kind = bits.take(KIND_BITS);
+    if kind == ones(KIND_BITS) {
+        return bits.take(reach(all));
     }
-    if len >= SHORTEST_ROW { len } else { BLOCK_LEN.next_multiple_of(len) }
+    let list = (0..bits.take(COUNT_BITS)).fold(0, |list, _| list | 1 << bits.take(PLACE_BITS));
+    match kind {
+        0 => all ^ list,
+        1 => list,
+        _ => places(list).fold(0, |live, edge| live ^ u64::MAX << edge),
+    }
+}
+
+/// The places up to the last of `all`.
+fn reach(all: u64) -> usize {
+    SIDE - all.leading_zeros() as usize
 }

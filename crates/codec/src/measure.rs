@@ -1,21 +1,19 @@
-//! The energies that an attempt adds up: for reports, and for the watch on spikes.
-
-use std::ops::Range;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+//! What an attempt finds out about each tensor: energies for reports, and its result's marks.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::sparse::Marks;
-use crate::spikes::Energies;
+use crate::message::Marks;
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
-    /// `|staged - residual|²`: this member's part in the error of the sums.
+    /// `|staged - residual|²`. Less `held_error`, all members' add up to the error of the sums.
     pub error_energy: f64,
-    /// What that counts too much if another member owns the sum, and holds a part of it back.
+    /// What an owner's holdback has taken out of the other members' errors.
     pub held_error: f64,
-    /// `|sent|² - |input|²`. Without all members' of these, `sum_energy` is the true sum's.
+    /// What this member adds to the sums' energy. Without all members' of these, `sum_energy` is
+    /// the true sum's.
     pub added_energy: f64,
     /// `|staged|²`
     pub residual_energy: f64,
@@ -24,10 +22,19 @@ pub struct Measure {
     pub sum_energy: f64,
     /// Of this member's own gradient.
     pub gradient_energy: f64,
+    /// Of that gradient plus its children's messages.
+    pub input_energy: f64,
 }
 
 impl Measure {
-    pub(crate) fn add(&mut self, part: Self) {
+    /// Whether the residual has over so many times the norm of the input, where there is one.
+    /// Steps of this size will hardly repay it.
+    pub fn is_stale(&self, stale_above: f32) -> bool {
+        let most = f64::from(stale_above).powi(2) * self.input_energy;
+        self.input_energy > 0.0 && self.residual_energy - self.waiting_energy > most
+    }
+
+    pub(crate) fn add(&mut self, part: &Self) {
         self.error_energy += part.error_energy;
         self.held_error += part.held_error;
         self.added_energy += part.added_energy;
@@ -35,46 +42,11 @@ impl Measure {
         self.waiting_energy += part.waiting_energy;
         self.sum_energy += part.sum_energy;
         self.gradient_energy += part.gradient_energy;
+        self.input_energy += part.input_energy;
     }
 }
 
-/// By tensor. Any thread may add to them.
-pub(crate) struct Measures {
-    first: usize,
-    tensors: Vec<Mutex<(Measure, Energies)>>,
-}
-
-impl Measures {
-    pub fn new(tensors: Range<usize>) -> Self {
-        Self { first: tensors.start, tensors: tensors.map(|_| Mutex::default()).collect() }
-    }
-
-    pub fn add(&self, tensor: usize, part: Measure) {
-        self.lock(tensor).0.add(part);
-    }
-
-    pub fn add_energies(&self, tensor: usize, part: &Energies) {
-        self.lock(tensor).1.absorb(part);
-    }
-
-    pub fn of(&self, tensor: usize) -> Measure {
-        self.lock(tensor).0
-    }
-
-    /// Unlike a `Measure`, these are the same on every member.
-    pub fn energies(&self, tensor: usize) -> Energies {
-        self.lock(tensor).1
-    }
-
-    pub fn marks(&self, tensor: usize) -> Marks {
-        self.lock(tensor).1.marks
-    }
-
-    pub fn clear(&mut self) {
-        self.tensors.fill_with(Mutex::default);
-    }
-
-    fn lock(&self, tensor: usize) -> MutexGuard<'_, (Measure, Energies)> {
-        self.tensors[tensor - self.first].lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
+/// What one job has found, by tensor. Any copy of a codec may have done the job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[must_use = "the codec learns nothing of a job until it absorbs its findings"]
+pub struct Findings(pub(crate) SmallVec<[(usize, Measure, Marks); 16]>);

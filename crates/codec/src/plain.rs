@@ -1,56 +1,15 @@
-//! Blocks that travel as float32. They deliver the whole residual of each value that they send.
+//! Runs that travel as float32, or not at all. They deliver the whole residual of each value that
+//! they send.
 
-use std::ops::Range;
+use crate::dtype::Dtype::Float32;
+use crate::energy::energy;
+use crate::job::{Job, Outcome, Scratch, add_to};
+use crate::mask;
+use crate::memory::{get, only, read_row, set, write_row};
+use crate::simd::{Kernel, Vector};
+use crate::tiling::ACROSS;
 
-use crate::checksum;
-use crate::hop::{Hop, Outcome};
-use crate::layout::{BLOCK_LEN, Run};
-use crate::simd::{Kernel, LANES, Vector, inlined};
-use crate::sink::Sink;
-use crate::vectors::{self, add, blocks_mut, energy, load, store, sub, zeros};
-
-/// Fills up with zeros if `bytes` is short.
-#[inline(always)]
-fn read<V: Vector, const N: usize>(bytes: &[u8]) -> [V; N] {
-    let mut padded;
-    let words = match bytes.as_chunks().0.first_chunk::<N>() {
-        Some(words) => words,
-        None => {
-            padded = [[0; 4 * LANES]; N];
-            padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
-            &padded
-        }
-    };
-    let mut block = zeros();
-    for i in 0..N {
-        block[i] = V::from_words(&words[i]);
-    }
-    block
-}
-
-/// As much as `bytes` holds.
-#[inline(always)]
-fn write<V: Vector, const N: usize>(block: &[V; N], bytes: &mut [u8]) {
-    bytes.copy_from_slice(&bytemuck::cast_slice(store(block).as_flattened())[..bytes.len()]);
-}
-
-/// As much as `values` holds.
-#[inline(always)]
-fn stream<V: Vector>(block: &[V; LANES], values: &mut [f32]) {
-    match blocks_mut(values) {
-        [whole] => vectors::stream(block, whole),
-        _ => write(block, bytemuck::cast_slice_mut(values)),
-    }
-}
-
-/// Where the run's block number `index` lies among the run's bytes.
-#[inline(always)]
-fn bytes_of(run: &Run, index: usize) -> Range<usize> {
-    let len = run.block_message_len(0);
-    index * len..(index + 1) * len
-}
-
-/// Which values a hop sends. What it has of the others stays in its residual.
+/// Which values a hop sends. The accounts of the others wait.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sends {
     All,
@@ -58,75 +17,66 @@ pub enum Sends {
     Live,
 }
 
-/// A hop over plain blocks. It gives `None` if any value is not finite.
-pub struct Sum<'a>(pub Hop<'a>, pub Sends);
+/// A hop that writes these bytes. It gives `None` if any value is not finite.
+pub struct Plain<'a, 'b>(pub Job<'a, 'b>, pub Sends, pub &'a mut [u8]);
 
-impl Kernel for Sum<'_> {
+impl Kernel for Plain<'_, '_> {
     type Output = Option<Outcome>;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Option<Outcome> {
-        let Self(Hop { run, gradient, children, residual, staged, message, .. }, sends) = self;
-        let mut buffer = [[0.0; LANES]; _];
-        let mut outcome = Outcome::default();
-        for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
-            let bytes = || bytes_of(&run, index);
-            let mut input = load::<V, LANES>(match gradient.in_place().get(index) {
-                Some(own) => own,
-                None => gradient.read::<V, _>(index, &mut buffer),
-            });
-            outcome.measure.gradient_energy += energy::<V, LANES>(&store(&input));
-            for child in children {
-                input = add(input, &read(&child.bytes[bytes()]));
+        let Self(mut job, sends, message) = self;
+        for window in job.run.windows() {
+            let lines = ..ACROSS * window.height;
+            let mut input_energy = job.read_gradient::<V>(window);
+            job.read_accounts::<V>(window);
+            let Scratch { input, balances, work } = &mut *job.scratch;
+            for child in job.children.iter().filter(|child| child.counts) {
+                for row in 0..window.height {
+                    add_to::<V>(input, row, read_row(Float32, child.plain, window.row(row)));
+                }
             }
-            let residual = read::<V, LANES>(&bytemuck::cast_slice(residual)[bytes()]);
-            let number = run.first_block + index;
-            let found = checksum::of_block::<V>(&store(&residual)[..staged.len() / LANES], number);
-            outcome.read_checksum = outcome.read_checksum.wrapping_add(found);
-            let (mut sum, mut kept) = (add(input, &residual), zeros::<V, LANES>());
-            let sum_energy = energy::<V, LANES>(&store(&sum));
-            if !sum_energy.is_finite() {
+            if !job.children.is_empty() {
+                input_energy = energy::<V>(&input[lines]);
+            }
+            for row in 0..window.height {
+                let sent =
+                    if sends == Sends::All { u64::MAX } else { mask::live::<V>(get(input, row)) };
+                let paid = only(get::<V>(&balances.residual, row), sent);
+                set(&mut work.tile, row, paid);
+                add_to(input, row, paid);
+                write_row::<V>(Float32, message, window.row(row), get(input, row));
+                for account in [&mut balances.residual, &mut balances.recent] {
+                    let kept = only(get::<V>(account, row), !sent);
+                    set(account, row, kept);
+                }
+            }
+            let (sent_energy, paid) = (energy::<V>(&input[lines]), energy::<V>(&work.tile[lines]));
+            if !sent_energy.is_finite() {
                 return None;
             }
-            if sends == Sends::Live {
-                for i in 0..LANES {
-                    let lanes = input[i].zero_lanes();
-                    (kept[i], sum[i]) = (sum[i].clear_lanes(!lanes), sum[i].clear_lanes(lanes));
-                }
-                let kept = store(&kept);
-                let checksum = checksum::of_block::<V>(&kept[..staged.len() / LANES], number);
-                outcome.checksum = outcome.checksum.wrapping_add(checksum);
-                outcome.measure.residual_energy += energy::<V, LANES>(&kept);
-            }
-            write(&sum, &mut message[bytes()]);
-            stream::<V>(&kept, staged);
-            outcome.measure.added_energy +=
-                energy::<V, LANES>(&store(&sum)) - energy::<V, LANES>(&store(&input));
-            outcome.has_sent |= sum_energy > 0.0;
-            outcome.measure.error_energy += energy::<V, LANES>(&store(&sub(residual, &kept)));
+            job.outcome.measure.waiting_energy += job.stage_accounts::<V>(window);
+            job.outcome.has_sent |= sent_energy > 0.0;
+            job.outcome.measure.input_energy += input_energy;
+            job.outcome.measure.error_energy += paid;
+            job.outcome.measure.added_energy += sent_energy - input_energy;
         }
-        Some(outcome)
+        job.finish()
     }
 }
 
-/// Delivers a run of plain blocks, and gives their energy.
-pub struct Deliver<'a> {
-    pub run: Run,
-    pub message: &'a [u8],
-    pub sink: Sink<'a>,
-}
+/// Stages the accounts unchanged, for a tensor that nobody has added.
+pub struct Wait<'a, 'b>(pub Job<'a, 'b>);
 
-impl Kernel for Deliver<'_> {
-    type Output = f64;
+impl Kernel for Wait<'_, '_> {
+    type Output = Option<Outcome>;
 
     #[inline(always)]
-    fn run<V: Vector>(mut self) -> f64 {
-        let mut sum_energy = 0.0;
-        for index in 0..self.run.blocks {
-            let block = read::<V, LANES>(&self.message[bytes_of(&self.run, index)]);
-            self.sink.write::<V, LANES>(index, inlined!(|i| block[i]));
-            sum_energy += energy::<V, LANES>(&store(&block));
+    fn run<V: Vector>(self) -> Option<Outcome> {
+        let Self(mut job) = self;
+        for window in job.run.windows() {
+            job.wait::<V>(window);
         }
-        sum_energy
+        job.finish()
     }
 }

@@ -6,7 +6,7 @@ pub struct Key(pub u64);
 
 impl Key {
     #[inline(always)]
-    pub fn draw(self, position: u64) -> u64 {
+    pub const fn draw(self, position: u64) -> u64 {
         let state = position.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let mut bits = self.0.wrapping_add(state);
         bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

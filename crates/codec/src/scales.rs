@@ -1,125 +1,210 @@
-//! Row and column scales, which all members derive from past sums.
+//! The row and column scales of a tile, which are taken from the tile itself and sent with it.
 //!
-//! A rotation spreads a block's quantization error evenly, so small values drown beside large ones.
-//! Dividing each value by the usual size of its row and column first, and multiplying it again
-//! afterwards, gives every value noise in proportion to its own size.
-//!
-//! Only *shares* are kept: each row's and column's part in a step's energy, as a running mean. So
-//! a spike counts as one ordinary step, and a change of loss scale changes nothing.
+//! A rotation spreads noise evenly, and Adam would magnify what lands on quiet values. So a tile is
+//! first divided by its columns' norms, and then by its rows', each to the power 0.75. For any power
+//! up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
 
-use crate::matrix::Dimensions;
-use crate::simd::{LANES, Line};
-use crate::state::{StateError, take};
-use crate::tally::MatrixTally;
+use bytemuck::Zeroable;
 
-/// An idle row's share must not decay into the subnormals, which are slow.
-const LEAST_SHARE: f32 = 1e-12;
+use crate::bits::places;
+use crate::energy::Squares;
+use crate::mask::Mask;
+use crate::memory::{Row, get, only, set, times};
+use crate::simd::{Line, Vector, inlined, unrolled};
+use crate::tiling::{ACROSS, SIDE, Tile};
 
-/// The rows of a matrix, or its columns.
-#[derive(Clone, Debug)]
-pub struct Side {
-    /// They average 1.
-    shares: Vec<f32>,
-    sizes: Vec<Line>,
-    inverses: Vec<Line>,
-    floor: f32,
+/// The scale of code `k` is `2^(-k²/28)`, so they lie closest near the largest.
+const SCALES: [f32; 16] = [
+    1.0, 0.97555, 0.90572, 0.80028, 0.67295, 0.53855, 0.41017, 0.2973, 0.20508, 0.13464, 0.084119,
+    0.050017, 0.028304, 0.015243, 0.0078125, 0.0038107,
+];
+/// The energies, relative to the largest, below which the next code is nearer.
+const LIMITS: [f32; 15] = [
+    0.98363, 0.86197, 0.66194, 0.44545, 0.26269, 0.13575, 0.061477, 0.024397, 0.0084845, 0.0025857,
+    6.9053e-4, 1.6161e-4, 3.3143e-5, 5.9563e-6, 9.3806e-7,
+];
+/// Rows or columns with fewer live values than this, on average, have no scales.
+const LEAST_VALUES: usize = 8;
+/// Scattered zeros escape the inequality. Scales that would multiply the noise by more are not used.
+const MOST_GAIN: f32 = 1.1;
+
+/// A bit for each column and each row whose scale is sent.
+#[derive(Clone, Copy)]
+pub struct Scaled {
+    columns: u64,
+    rows: u64,
 }
 
-impl Side {
-    fn new(len: usize, floor: f32) -> Self {
-        let lines = vec![Line([1.0; LANES]); len / LANES + 2];
-        let mut side =
-            Self { shares: vec![1.0; len], sizes: lines.clone(), inverses: lines, floor };
-        side.derive_sizes();
-        side
+impl Scaled {
+    pub const NONE: Self = Self { columns: 0, rows: 0 };
+
+    /// Of a tile with this `mask`, which would be `full` without zeros.
+    pub fn new(mask: &Mask, full: &Mask, is_matrix: bool) -> Self {
+        let sent = |of: fn(&Mask) -> u64| {
+            let pays = |mask| {
+                let scales = of(mask).count_ones() as usize;
+                scales > 1 && mask.count >= LEAST_VALUES * scales
+            };
+            if pays(mask) && pays(full) { of(mask) } else { 0 }
+        };
+        let columns = if is_matrix { sent(|mask| mask.live_columns) } else { 0 };
+        Self { columns, rows: sent(|mask| mask.live_rows) }
     }
 
-    /// The root of each share, and then enough for a vector to overshoot.
+    /// In bytes.
+    pub fn len(self) -> usize {
+        (self.columns.count_ones() + self.rows.count_ones()).div_ceil(2) as usize
+    }
+
+    /// Places in [`Codes`].
     #[inline(always)]
-    pub fn sizes(&self) -> &[f32] {
-        bytemuck::cast_slice(&self.sizes)
+    fn places(self) -> impl Iterator<Item = usize> {
+        places(self.columns).chain(places(self.rows).map(|row| SIDE + row))
     }
+}
 
-    /// One over each of `sizes`.
+/// The columns' and then the rows'. A side that has no scales has codes of 0.
+#[derive(Clone, Copy)]
+pub struct Codes([u8; 2 * SIDE]);
+
+impl Codes {
+    const EVEN: Self = Self([0; _]);
+
+    /// Divides a tile of about unit energy by its scales. Gives those, and the energy that it has then.
     #[inline(always)]
-    pub fn inverses(&self) -> &[f32] {
-        bytemuck::cast_slice(&self.inverses)
-    }
-
-    fn follow<T: Copy + Into<u64>>(&mut self, energies: &[T], rate: f32) {
-        let total: u128 = energies.iter().map(|&energy| u128::from(energy.into())).sum();
-        if total == 0 {
-            return;
-        }
-        let weight = rate * self.shares.len() as f32 / total as f32;
-        for (share, &energy) in self.shares.iter_mut().zip(energies) {
-            *share = ((1.0 - rate) * *share + weight * energy.into() as f32).max(LEAST_SHARE);
-        }
-        self.derive_sizes();
-    }
-
-    fn derive_sizes(&mut self) {
-        let [sizes, inverses] = [&mut self.sizes, &mut self.inverses]
-            .map(|lines| bytemuck::cast_slice_mut::<_, f32>(lines));
-        let derived = sizes.iter_mut().zip(inverses);
-        for (share, (size, inverse)) in self.shares.iter().zip(derived) {
-            *size = (share + self.floor).sqrt();
-            *inverse = 1.0 / *size;
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct Matrix {
-    pub dimensions: Dimensions,
-    /// The energy of the largest block in the last step that had any: the unit for tallying rows.
-    pub peak_energy: f64,
-    /// Steps that have been folded in.
-    steps: u64,
-    pub rows: Side,
-    pub columns: Side,
-    /// The least size of a row, relative to the largest in the same block.
-    pub least_row: f32,
-}
-
-impl Matrix {
-    pub fn new(dimensions: Dimensions, floor: f32) -> Self {
-        let (rows, columns) = (
-            Side::new(dimensions.scaled_rows(), 0.0),
-            Side::new(dimensions.scaled_columns(), floor),
-        );
-        Self { dimensions, peak_energy: 0.0, steps: 0, rows, columns, least_row: floor.sqrt() }
-    }
-
-    pub fn follow(&mut self, tally: &MatrixTally, rate: f32) {
-        // Early on this is a plain mean, which forgets the even start sooner.
-        let rate = rate.max(1.0 / (self.steps as f32 + 2.0));
-        self.columns.follow(tally.columns(), rate);
-        if let Some(rows) = tally.rows(self.peak_energy) {
-            self.rows.follow(rows, rate);
-        }
-        self.peak_energy = tally.peak_energy;
-        self.steps = self.steps.saturating_add(1);
-    }
-
-    pub fn write(&self, write: &mut impl FnMut(&[u8])) {
-        write(&self.steps.to_le_bytes());
-        write(&self.peak_energy.to_le_bytes());
-        write(bytemuck::cast_slice(&self.rows.shares));
-        write(bytemuck::cast_slice(&self.columns.shares));
-    }
-
-    /// `bytes` must be long enough.
-    pub fn read(&mut self, bytes: &mut &[u8]) -> Result<(), StateError> {
-        (self.steps, self.peak_energy) = (take(bytes), take(bytes));
-        for side in [&mut self.rows, &mut self.columns] {
-            let possible = LEAST_SHARE..=2.0 * side.shares.len() as f32;
-            side.shares.fill_with(|| take(bytes));
-            if !side.shares.iter().all(|share| possible.contains(share)) {
-                return Err(StateError::Damaged);
+    pub fn divide<V: Vector>(tile: &mut Tile, mask: &Mask, scaled: Scaled) -> (Self, f32) {
+        V::call(inlined!(move || {
+            let (mut codes, mut columns) = (Self::EVEN, Squares::<V>::new());
+            for row in 0..mask.height() {
+                columns.add(get(tile, row));
             }
-            side.derive_sizes();
-        }
-        Ok(())
+            let mut lines = [Line::zeroed(); ACROSS];
+            set(&mut lines, 0, columns.0);
+            choose(bytemuck::cast_ref(&lines), scaled.columns, &mut codes.0[..SIDE]);
+
+            let (inverses, mut rows) = (codes.columns::<V>(&INVERSES), [0.0; SIDE]);
+            for row in 0..mask.height() {
+                let mut squares = Squares::new();
+                squares.add(product(get(tile, row), inverses));
+                rows[row] = squares.total();
+            }
+            choose(&rows, scaled.rows, &mut codes.0[SIDE..]);
+
+            let mut energy = 0.0;
+            for row in 0..mask.height() {
+                energy += rows[row] * codes.row(row, &INVERSES) * codes.row(row, &INVERSES);
+            }
+            if mask.is_scattered()
+                && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
+            {
+                return (Self::EVEN, columns.total());
+            }
+            for row in 0..mask.height() {
+                let divided = times(product(get(tile, row), inverses), codes.row(row, &INVERSES));
+                set(tile, row, divided);
+            }
+            (codes, energy)
+        }))
     }
+
+    /// Gives `each` of the first `height` rows of `tile` times its scales, with zeros outside `mask`.
+    #[inline(always)]
+    pub fn multiply<V: Vector>(
+        &self,
+        tile: &Tile,
+        (mask, height): (&Mask, usize),
+        mut each: impl FnMut(usize, Row<V>),
+    ) {
+        let columns = self.columns::<V>(&SCALES);
+        for row in 0..height {
+            let values = only(get(tile, row), mask.rows[row]);
+            each(row, times(product(values, columns), self.row(row, &SCALES)));
+        }
+    }
+
+    #[inline(always)]
+    pub fn write(&self, scaled: Scaled, bytes: &mut [u8]) {
+        let mut sent = self.0;
+        if scaled.columns & scaled.rows != u64::MAX {
+            sent = Self::EVEN.0;
+            scaled.places().enumerate().for_each(|(index, place)| sent[index] = self.0[place]);
+        }
+        for (byte, [low, high]) in bytes[..scaled.len()].iter_mut().zip(sent.as_chunks().0) {
+            *byte = low | high << 4;
+        }
+    }
+
+    #[inline(always)]
+    pub fn read(scaled: Scaled, bytes: &[u8]) -> Self {
+        let mut sent = Self::EVEN;
+        for (byte, pair) in bytes[..scaled.len()].iter().zip(sent.0.as_chunks_mut().0) {
+            *pair = [byte & 15, byte >> 4];
+        }
+        if scaled.columns & scaled.rows == u64::MAX {
+            return sent;
+        }
+        let mut codes = Self::EVEN;
+        scaled.places().enumerate().for_each(|(index, place)| codes.0[place] = sent.0[index]);
+        codes
+    }
+
+    #[inline(always)]
+    fn columns<V: Vector>(&self, table: &[f32; 16]) -> Row<V> {
+        let mut lines = [Line::zeroed(); ACROSS];
+        let values: &mut [f32; SIDE] = bytemuck::cast_mut(&mut lines);
+        for column in 0..SIDE {
+            values[column] = table[usize::from(self.0[column] & 15)];
+        }
+        get(&lines, 0)
+    }
+
+    #[inline(always)]
+    fn row(&self, row: usize, table: &[f32; 16]) -> f32 {
+        table[usize::from(self.0[SIDE + row] & 15)]
+    }
+
+    /// Of the live values' scales: what they multiply evenly spread noise by.
+    #[inline(always)]
+    fn mean_square<V: Vector>(&self, mask: &Mask) -> f32 {
+        let (columns, mut squares) = (self.columns::<V>(&SCALES), Squares::new());
+        for row in 0..mask.height() {
+            squares.add(times(only(columns, mask.rows[row]), self.row(row, &SCALES)));
+        }
+        squares.total() / mask.count as f32
+    }
+}
+
+const INVERSES: [f32; 16] = {
+    let (mut inverses, mut code) = (SCALES, 0);
+    while code < inverses.len() {
+        inverses[code] = 1.0 / SCALES[code];
+        code += 1;
+    }
+    inverses
+};
+
+/// The codes of those `energies` that are `sent`.
+#[inline(always)]
+fn choose(energies: &[f32; SIDE], sent: u64, codes: &mut [u8]) {
+    if sent == 0 {
+        return;
+    }
+    let (mut most, mut counts) = (0, [0_u32; SIDE]);
+    for energy in energies {
+        most = energy.to_bits().max(most);
+    }
+    for limit in LIMITS {
+        for i in 0..SIDE {
+            counts[i] += u32::from(energies[i] < limit * f32::from_bits(most));
+        }
+    }
+    for i in 0..SIDE {
+        codes[i] = counts[i] as u8;
+    }
+}
+
+#[inline(always)]
+fn product<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = a[i].mul(b[i]));
+    a
 }

@@ -10,9 +10,10 @@ pub fn is_available() -> bool {
     is_x86_feature_detected!("avx2")
         && is_x86_feature_detected!("fma")
         && is_x86_feature_detected!("f16c")
+        && is_x86_feature_detected!("popcnt")
 }
 
-#[target_feature(enable = "avx2,fma,f16c")]
+#[target_feature(enable = "avx2,fma,f16c,popcnt")]
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     let output = kernel.run::<Avx2>();
     _mm_sfence();
@@ -80,23 +81,11 @@ fn exchange(mut lanes: __m256, distance: usize) -> __m256 {
     }
 }
 
-#[inline]
-#[target_feature(enable = "avx2")]
-fn pin(mut register: __m256) -> __m256 {
-    // SAFETY: there is no instruction.
-    unsafe {
-        std::arch::asm!("/* {} */", inout(ymm_reg) register, options(nostack, preserves_flags))
-    };
-    register
-}
-
 impl Vector for Avx2 {
-    const HOLDS_BLOCK: bool = false;
-
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]
-        #[target_feature(enable = "avx2,fma,f16c")]
+        #[target_feature(enable = "avx2,fma,f16c,popcnt")]
         fn call<T>(work: impl FnOnce() -> T) -> T {
             // This aligns the frame. Otherwise spilled registers may straddle cache lines.
             std::hint::black_box(&mut std::mem::MaybeUninit::<Line>::uninit());
@@ -157,32 +146,6 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn neg_mul_add(self, factor: Self, term: Self) -> Self {
         both!(_mm256_fnmadd_ps, self, factor, term)
-    }
-
-    #[inline(always)]
-    fn pin(self) -> Self {
-        both!(pin, self)
-    }
-
-    /// A lane that has met a zero holds a NaN, which then compares as equal to anything.
-    #[inline(always)]
-    fn may_have_zero<const N: usize>(values: &[[f32; LANES]; N]) -> bool {
-        let mut found = [Self::splat(0.0); 2];
-        for i in 0..N {
-            let (Self([a, b]), Self([low, high])) = (found[0], Self::load(&values[i]));
-            let next =
-                avx2!([_mm256_cmp_ps::<_CMP_EQ_UQ>(a, low), _mm256_cmp_ps::<_CMP_EQ_UQ>(b, high)]);
-            found = [found[1], Self(next)];
-        }
-        let Self([low, high]) = found[0].or(found[1]);
-        avx2!(_mm256_movemask_ps(_mm256_or_ps(low, high))) != 0
-    }
-
-    /// Keeps to one register.
-    #[inline(always)]
-    fn add_squares_to(self, totals: Self) -> Self {
-        let ([low, high], [total, unused]) = (self.0, totals.0);
-        Self([avx2!(pin(_mm256_fmadd_ps(high, high, _mm256_fmadd_ps(low, low, total)))), unused])
     }
 
     #[inline(always)]
@@ -258,19 +221,6 @@ impl Vector for Avx2 {
     fn shuffle_bytes(self, order: [u8; 16]) -> Self {
         let order = Self(cast([order; 4]));
         both_as_integers!(_mm256_shuffle_epi8, self, order)
-    }
-
-    #[inline(always)]
-    fn from_bytes(bytes: &[u8; LANES]) -> Self {
-        let low: __m128i = cast(*bytes);
-        let high = avx2!(_mm_unpackhi_epi64(low, low));
-        Self(cast(avx2!([_mm256_cvtepu8_epi32(low), _mm256_cvtepu8_epi32(high)])))
-    }
-
-    #[inline(always)]
-    fn to_bytes(self) -> [u8; LANES] {
-        let [a, b, c, d]: [__m128i; 4] = cast(self.and(Self::splat_bits(0xff)).0);
-        cast(avx2!(_mm_packus_epi16(_mm_packus_epi32(a, b), _mm_packus_epi32(c, d))))
     }
 
     #[inline(always)]

@@ -13,7 +13,7 @@ pub fn is_available() -> bool {
         && is_x86_feature_detected!("avx512bw")
 }
 
-#[target_feature(enable = "avx512f,avx512dq,avx512bw")]
+#[target_feature(enable = "avx512f,avx512dq,avx512bw,popcnt")]
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     let output = kernel.run::<Avx512>();
     _mm_sfence();
@@ -31,23 +31,11 @@ macro_rules! avx512 {
     };
 }
 
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn pin(mut register: __m512) -> __m512 {
-    // SAFETY: there is no instruction.
-    unsafe {
-        std::arch::asm!("/* {} */", inout(zmm_reg) register, options(nostack, preserves_flags))
-    };
-    register
-}
-
 impl Vector for Avx512 {
-    const HOLDS_BLOCK: bool = true;
-
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]
-        #[target_feature(enable = "avx512f,avx512dq,avx512bw")]
+        #[target_feature(enable = "avx512f,avx512dq,avx512bw,popcnt")]
         fn call<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
@@ -106,11 +94,6 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn pin(self) -> Self {
-        Self(avx512!(pin(self.0)))
-    }
-
-    #[inline(always)]
     fn clamp(self, least: Self, most: Self) -> Self {
         Self(avx512!(_mm512_min_ps(_mm512_max_ps(self.0, least.0), most.0)))
     }
@@ -136,6 +119,16 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn clear_lanes(self, lanes: u16) -> Self {
         Self(avx512!(_mm512_maskz_mov_ps(!lanes, self.0)))
+    }
+
+    #[inline(always)]
+    fn compress(self, lanes: u16) -> Self {
+        Self(avx512!(_mm512_mask_compress_ps(self.0, lanes, self.0)))
+    }
+
+    #[inline(always)]
+    fn expand(self, lanes: u16) -> Self {
+        Self(avx512!(_mm512_mask_expand_ps(self.0, lanes, self.0)))
     }
 
     #[inline(always)]
@@ -176,16 +169,6 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn shuffle_bytes(self, order: [u8; 16]) -> Self {
         Self(cast(avx512!(_mm512_shuffle_epi8(cast(self.0), cast([order; 4])))))
-    }
-
-    #[inline(always)]
-    fn from_bytes(bytes: &[u8; LANES]) -> Self {
-        Self(cast(avx512!(_mm512_cvtepu8_epi32(cast(*bytes)))))
-    }
-
-    #[inline(always)]
-    fn to_bytes(self) -> [u8; LANES] {
-        cast(avx512!(_mm512_cvtepi32_epi8(cast(self.0))))
     }
 
     #[inline(always)]

@@ -16,8 +16,6 @@ use std::sync::LazyLock;
 pub use float_mode::with_standard_floats;
 
 pub const LANES: usize = 16;
-/// How far ahead a kernel asks for its blocks.
-pub const PREFETCH_BLOCKS: usize = 4;
 
 /// A vector in memory that is one whole cache line, and so loads at twice the speed.
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
@@ -27,9 +25,6 @@ pub struct Line(pub [f32; LANES]);
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to
 /// `pack_halves` treat each lane as a `u32`.
 pub trait Vector: Copy {
-    /// Whether a whole block fits in the registers, with room to work on it.
-    const HOLDS_BLOCK: bool;
-
     /// Runs `work`, which must be [`inlined!`], in a real call. That keeps rare work out of
     /// a kernel's loop, and lets a kernel share one copy of long work.
     fn call<T>(work: impl FnOnce() -> T) -> T;
@@ -37,7 +32,7 @@ pub trait Vector: Copy {
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// Stores past the cache. Nothing may touch `to` again before a [`fence`], as [`run`] ends with.
+    /// Stores past the cache. Nothing may touch `to` again before [`run`] has ended with a fence.
     fn stream(self, to: &mut Line);
 
     fn add(self, other: Self) -> Self;
@@ -69,10 +64,6 @@ pub trait Vector: Copy {
     fn shift_right(self, count: u32) -> Self;
     /// In each run of 16 bytes, byte `i` takes the value of byte `order[i]`.
     fn shuffle_bytes(self, order: [u8; 16]) -> Self;
-    /// Each lane's value is one byte.
-    fn from_bytes(bytes: &[u8; LANES]) -> Self;
-    /// Each lane's lowest byte.
-    fn to_bytes(self) -> [u8; LANES];
     /// Each lane's value is two bytes.
     fn from_halves(bytes: &[u8; 2 * LANES]) -> Self;
     /// The lower halves of our lanes, and then of `next`'s. The upper halves must be zero.
@@ -82,27 +73,32 @@ pub trait Vector: Copy {
     /// Our lanes as float16, and then `next`'s.
     fn pack_float16(self, next: Self) -> Self;
 
-    /// Changes nothing, but has the vector computed by this point. The compiler would put off a
-    /// running total that nothing needs yet, and spill all its terms.
+    /// Moves the lanes whose bits are set to the front. The others may hold anything.
     #[inline(always)]
-    fn pin(self) -> Self {
-        self
-    }
-
-    /// Whether any of the values is zero, of either sign. So it may say of a NaN.
-    #[inline(always)]
-    fn may_have_zero<const N: usize>(values: &[[f32; LANES]; N]) -> bool {
-        let mut any = 0;
-        for i in 0..N {
-            any |= Self::load(&values[i]).zero_lanes();
+    fn compress(self, lanes: u16) -> Self {
+        if lanes & lanes.wrapping_add(1) == 0 {
+            return self;
         }
-        any != 0
+        let (from, mut to, mut next) = (self.to_array(), [0.0; LANES], 0);
+        for lane in 0..LANES {
+            to[next % LANES] = from[lane];
+            next += usize::from(lanes >> lane & 1);
+        }
+        Self::load(&to)
     }
 
-    /// Adds the squares to any lanes of `totals`, so backends differ in the last bits of the `sum`.
+    /// Undoes `compress`. The lanes whose bits are not set may hold anything.
     #[inline(always)]
-    fn add_squares_to(self, totals: Self) -> Self {
-        self.mul_add(self, totals).pin()
+    fn expand(self, lanes: u16) -> Self {
+        if lanes & lanes.wrapping_add(1) == 0 {
+            return self;
+        }
+        let (from, mut to, mut next) = (self.to_array(), [0.0; LANES], 0);
+        for lane in 0..LANES {
+            to[lane] = from[next % LANES];
+            next += usize::from(lanes >> lane & 1);
+        }
+        Self::load(&to)
     }
 
     #[inline(always)]
@@ -223,47 +219,14 @@ macro_rules! unrolled {
 }
 pub(crate) use unrolled;
 
-/// Ends a pass over a block. A block that does not fit in the registers is stored here, once.
-/// Left to itself, the compiler would mingle the passes and spill several times as much.
-#[inline(always)]
-pub fn end_pass<V: Vector, const N: usize>(block: &mut [V; N]) {
-    if !V::HOLDS_BLOCK {
-        std::hint::black_box(block);
-    }
-}
-
-/// The same address, though the compiler does not know that.
-#[inline(always)]
-pub fn disguise<T>(pointer: *const T) -> *const T {
-    #[cfg(target_arch = "x86_64")]
-    return pointer.map_addr(|mut address| {
-        // SAFETY: there is no instruction.
-        unsafe {
-            std::arch::asm!("/* {} */", inout(reg) address, options(pure, nomem, nostack, preserves_flags))
-        };
-        address
-    });
-    #[cfg(not(target_arch = "x86_64"))]
-    pointer
-}
-
-/// Waits for the streaming stores so far.
-pub fn fence() {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has the instruction.
-    unsafe {
-        std::arch::x86_64::_mm_sfence();
-    }
-}
-
 /// Asks for the cache line of `address`, which need not be valid.
 #[inline(always)]
 pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;

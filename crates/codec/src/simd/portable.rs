@@ -29,8 +29,6 @@ impl Portable {
 }
 
 impl Vector for Portable {
-    const HOLDS_BLOCK: bool = false;
-
     #[inline(never)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         work()
@@ -150,16 +148,6 @@ impl Vector for Portable {
     fn shuffle_bytes(self, order: [u8; 16]) -> Self {
         let runs: [[u8; 16]; 4] = bytemuck::cast(self.0);
         Self(bytemuck::cast(runs.map(|run| order.map(|from| run[usize::from(from)]))))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn from_bytes(bytes: &[u8; LANES]) -> Self {
-        Self::from_bits(|i| bytes[i].into())
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn to_bytes(self) -> [u8; LANES] {
-        from_fn(|i| self.bits(i) as u8)
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]

@@ -1,0 +1,156 @@
+//! Cuts a tensor into blocks, and blocks into tiles.
+//!
+//! A tensor is seen as a matrix, its first dimension by all the others. A *block* is a strip of its
+//! rows, and so lies in one piece in memory. A *tile* is up to 64 columns of a block.
+
+use std::ops::Range;
+
+use crate::simd::{LANES, Line};
+
+/// The most rows and the most columns of a tile.
+pub const SIDE: usize = 64;
+/// The vectors in a row of a tile.
+pub const ACROSS: usize = SIDE / LANES;
+/// The most values in a block.
+pub const MOST_BLOCK_LEN: usize = 1 << 20;
+
+/// A matrix with fewer rows is taken for a vector: scales for its columns would cost over a sixth
+/// of a bit a value.
+const LEAST_ROWS: usize = 24;
+/// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
+const PLAIN_ROWS: usize = 4;
+
+/// A tile's values, row after row. What lies beyond its width is zero.
+pub type Tile = [Line; SIDE * ACROSS];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Tiling {
+    /// The length of a row. Only if that is at most [`SIDE`] may the last row be shorter.
+    pub columns: usize,
+    /// The rows of each block but the last.
+    pub rows: usize,
+    /// Whether the values of a column have anything in common.
+    pub is_matrix: bool,
+}
+
+impl Tiling {
+    const VECTOR: Self = Self { columns: SIDE, rows: SIDE, is_matrix: false };
+    pub const PLAIN: Self = Self { rows: PLAIN_ROWS, ..Self::VECTOR };
+
+    pub fn of(shape: &[usize]) -> Self {
+        let columns = match *shape {
+            // A stack of matrices, as of experts. Smaller last dimensions are a convolution's kernel.
+            [_, .., rows, columns] if rows.min(columns) >= SIDE => columns,
+            [_, ref rest @ ..] => rest.iter().product(),
+            [] => 1,
+        };
+        if columns <= 1 || columns > MOST_BLOCK_LEN / (SIDE / 2) {
+            return Self::VECTOR;
+        }
+        // Short rows share a row of the tile, and so one scale.
+        let columns = if columns < SIDE / 2 { SIDE / columns * columns } else { columns };
+        if shape.iter().product::<usize>() < LEAST_ROWS * columns {
+            return Self::VECTOR;
+        }
+        let rows = if SIDE * columns <= MOST_BLOCK_LEN { SIDE } else { SIDE / 2 };
+        Self { columns, rows, is_matrix: true }
+    }
+
+    pub fn block_len(self) -> usize {
+        self.rows * self.columns
+    }
+
+    /// The tiles of so many values, which begin with a block.
+    pub fn windows(self, values: usize) -> Windows {
+        Windows { tiling: self, values, block_start: 0, column: 0 }
+    }
+}
+
+/// Where a tile lies among some values.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    pub start: usize,
+    /// From one row to the next.
+    pub stride: usize,
+    pub height: usize,
+    pub width: usize,
+    pub last_width: usize,
+    /// Where it starts if tiles are stored one after another.
+    packed_start: usize,
+}
+
+impl Window {
+    #[inline(always)]
+    pub fn row(&self, row: usize) -> Range<usize> {
+        let start = self.start + row * self.stride;
+        start..start + if row + 1 == self.height { self.last_width } else { self.width }
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        (self.height - 1) * self.width + self.last_width
+    }
+
+    /// Where it lies if tiles are stored one after another.
+    #[inline(always)]
+    pub fn packed(self) -> Self {
+        Self { start: self.packed_start, stride: self.width, ..self }
+    }
+}
+
+#[derive(Clone)]
+pub struct Windows {
+    tiling: Tiling,
+    values: usize,
+    block_start: usize,
+    column: usize,
+}
+
+impl Iterator for Windows {
+    type Item = Window;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Window> {
+        let Self { tiling, values, block_start, column } = *self;
+        let len = (values - block_start).min(tiling.block_len());
+        if len == 0 {
+            return None;
+        }
+        let height = len.div_ceil(tiling.columns);
+        let width = (tiling.columns.min(len) - column).min(SIDE);
+        let last_width = width.min(len - (height - 1) * tiling.columns);
+        self.column += SIDE;
+        if self.column >= tiling.columns {
+            (self.block_start, self.column) = (block_start + len, 0);
+        }
+        let (start, packed_start) = (block_start + column, block_start + column * height);
+        Some(Window { start, stride: tiling.columns, height, width, last_width, packed_start })
+    }
+}
+
+#[test]
+fn tiles_cover_every_value_once_in_place_and_packed() {
+    let shapes: [&[usize]; 10] = [
+        &[],
+        &[5000],
+        &[1000, 9],
+        &[130, 33],
+        &[65, 65],
+        &[23, 300],
+        &[70, 20_000],
+        &[3, 70, 100],
+        &[40, 16, 3, 3],
+        &[3000, 1],
+    ];
+    for shape in shapes {
+        let values = shape.iter().product();
+        let mut covered = vec![[0, 0]; values];
+        for window in Tiling::of(shape).windows(values) {
+            for (order, window) in [window, window.packed()].into_iter().enumerate() {
+                let places = (0..window.height).flat_map(|row| window.row(row));
+                assert_eq!(places.map(|place| covered[place][order] += 1).count(), window.len());
+            }
+        }
+        assert!(covered.iter().all(|&times| times == [1, 1]), "{shape:?}");
+    }
+}

@@ -30,6 +30,9 @@ pub struct SharedState {
     pub since_discard: Vec<u32>,
     /// A digest of the matrices' shapes, which keeps another model's state from loading.
     shapes: u64,
+    /// The exact tensors that come first. They are not saved, so that a state also loads in a job
+    /// that has more or fewer of them.
+    leading: usize,
 }
 
 impl SharedState {
@@ -39,7 +42,8 @@ impl SharedState {
             tensor.shape.iter().for_each(|&side| shapes.update(&(side as u64).to_le_bytes()));
         }
         let since_discard = vec![0; tensors.len()];
-        Self { steps: 0, zero_steps: 0, since_discard, shapes: shapes.digest() }
+        let leading = tensors.iter().take_while(|tensor| tensor.exact).count();
+        Self { steps: 0, zero_steps: 0, since_discard, shapes: shapes.digest(), leading }
     }
 
     pub fn is_draining(&self) -> bool {
@@ -89,13 +93,15 @@ impl SharedState {
         let rest = bytes.strip_prefix(&self.shapes.to_le_bytes()).ok_or(StateError::Damaged)?;
         let (steps, rest) = rest.split_at(size_of::<u64>());
         (self.steps, self.zero_steps) = (bytemuck::pod_read_unaligned(steps), rest[0]);
-        bytemuck::cast_slice_mut(&mut self.since_discard).copy_from_slice(&rest[1..]);
+        bytemuck::cast_slice_mut(&mut self.since_discard[self.leading..])
+            .copy_from_slice(&rest[1..]);
         Ok(())
     }
 
     fn parts(&self) -> [&[u8]; 4] {
         use bytemuck::{bytes_of, cast_slice};
-        let Self { steps, zero_steps, since_discard, shapes } = self;
+        let Self { steps, zero_steps, since_discard, shapes, leading } = self;
+        let since_discard = &since_discard[*leading..];
         [bytes_of(shapes), bytes_of(steps), bytes_of(zero_steps), cast_slice(since_discard)]
     }
 }

@@ -220,8 +220,8 @@ impl Ring {
         Ok((saved.codec, saved.exact))
     }
 
-    fn checkpoint_lens(&self, py: Python<'_>) -> Vec<usize> {
-        py.detach(|| self.ring.checkpoint_lens())
+    fn checkpoint_lens(&self, py: Python<'_>) -> [usize; 2] {
+        py.detach(|| self.ring.earlier_checkpoint_lens())
     }
 
     fn restore(&self, py: Python<'_>, codec: &[u8], exact: bool) -> PyResult<()> {
@@ -434,9 +434,7 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report { measures, error, summary, tensors, attempts }) =
-            report
-        else {
+        let Some(Report { measures, error, summary, tensors, attempts }) = report else {
             let refusal = refusal.expect("only a refusal has no sums");
             let (message, repeats) = (refusal.to_string(), refusal.rounds());
             let skipped = PyTuple::new(py, skipped)?;

@@ -68,9 +68,17 @@ impl Turn {
     }
 
     fn figures(&self, summary: &Summary) -> impl Iterator<Item = (usize, [f32; 2])> + use<> {
-        self.0.into_iter().flatten().zip(summary.tensors).map(|((tensor, values), [error, residual, added])| {
-            (tensor, [relative_error(error.into(), 1.0 - f64::from(added), 0.0, values) as f32, residual])
-        })
+        self.0.into_iter().flatten().zip(summary.tensors).map(
+            |((tensor, values), [error, residual, added])| {
+                (
+                    tensor,
+                    [
+                        relative_error(error.into(), 1.0 - f64::from(added), 0.0, values) as f32,
+                        residual,
+                    ],
+                )
+            },
+        )
     }
 }
 

@@ -8,6 +8,7 @@ from itertools import compress
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
+from ringsum.core.errors import Error
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Step
 from ringsum.job import start_from
@@ -284,10 +285,9 @@ class Machine:
             self._first_step = None if Drill.ordered() else self.course.step
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
-        fresh = ring.state_dict()["codec"]
-        fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
-        fits &= self._codec.get("order") == _ORDER_OF_TENSORS
-        ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
+        fits = self._codec.get("order") == _ORDER_OF_TENSORS and _loads(ring, self._codec)
+        if not fits:
+            ring.load_state_dict(self._codec | {"codec": ring.state_dict()["codec"]})
         if not fits and not self.recipe.rank:
             logger.warning(
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
@@ -378,3 +378,12 @@ class Machine:
                 f"{what}, and a restarted worker's optimizer would not have that. Give the "
                 "optimizer every parameter when you make it, and freeze those that are to wait"
             )
+
+
+def _loads(ring: Ring, state: Mapping[str, Any]) -> bool:
+    """The codec refuses a state of other tensors, and is then unchanged."""
+    try:
+        ring.load_state_dict(state)
+    except Error:
+        return False
+    return True

@@ -31,7 +31,7 @@ logger = logging.getLogger("ringsum")
 VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
 _TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
-"""The codec's state ends with so many for each tensor, in the order of their names, and for all."""
+"""An earlier codec's state ends with so many for each tensor, in the order of their names, and for all."""
 
 
 class RingsumState:
@@ -179,11 +179,11 @@ class RingsumState:
         return self._owner is not None and self._owner != self._digest()
 
     def _fitted(self, codec: bytes, ours: int) -> bytes | None:
-        """For a state of the hook, the wrapper or an older release, in any of the others.
+        """For a state that the hook or the wrapper saved with an earlier codec.
 
         They differ in how many small tensors ride in a step. Those come first and are exact, so
         the codec keeps the same bytes for each. What it remembers of recent steps comes last, if at
-        all, and is left out. `ours` is the length of this ring's state, with that one's scales.
+        all, and is left out. `ours` is the length that this ring's state would have had then.
         """
         shapes = self._ring.shapes
         riding = sum(name.startswith("(") for name in shapes)

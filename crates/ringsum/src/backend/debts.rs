@@ -38,7 +38,8 @@ impl Debts {
     /// The tensors to write off now. A residual that is about to be flushed or moved `cannot_wait`.
     pub fn stale(&self, cannot_wait: bool) -> Vec<usize> {
         let is_stale = |debt: &Debt| {
-            let step = if cannot_wait { debt.usual_step() } else { debt.largest_of(PATIENCE_STEPS) };
+            let step =
+                if cannot_wait { debt.usual_step() } else { debt.largest_of(PATIENCE_STEPS) };
             debt.energy > self.far_above * step
         };
         (0..self.tensors.len()).filter(|&tensor| is_stale(&self.tensors[tensor])).collect()

@@ -212,9 +212,11 @@ impl Workspace {
             accounts = Accounts::zeros(values.len());
         }
         let Accounts { residual, recent } = &accounts;
-        self.codec.encode(Encode { residual, recent, checksum: None, ..job }).map_err(|bad| BadValue {
-            tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
-            is_overflow: matches!(bad.cause, Cause::Overflow),
+        self.codec.encode(Encode { residual, recent, checksum: None, ..job }).map_err(|bad| {
+            BadValue {
+                tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
+                is_overflow: matches!(bad.cause, Cause::Overflow),
+            }
         })
     }
 
@@ -409,8 +411,7 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
-        if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some()
-        {
+        if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some() {
             return;
         }
         match room {

@@ -15,7 +15,6 @@ use crate::net::{Link, Listen, has_ended_on};
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
-
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
         while let Some(output) = state.worker.poll() {
@@ -203,7 +202,7 @@ impl Node {
                 self.note_commit(consensus);
                 self.recorder.iter().for_each(|it| it.commit(&record, state.worker.numbering()));
                 state.recent_steps.note(record, self.now());
-                self.tidy_up(state);
+                self.tidy_up();
             }
             Output::Reached(Milestone::Sent, step) => self.die_soon_at("sent", step),
             Output::Reached(Milestone::Voted, step) => {
@@ -220,13 +219,12 @@ impl Node {
     }
 
     /// Leaves what is slow about a commit to another thread, while the caller computes.
-    fn tidy_up(&self, state: &mut State) {
+    fn tidy_up(&self) {
         // To unmap a flush's gigabytes under our lock would hold up the heartbeats.
         let spent = std::mem::take(&mut *self.workspace.read().spent.lock());
         if !spent.is_empty() {
             self.runtime.spawn_blocking(move || drop(spent));
         }
-        state.committed = self.now();
     }
 
     /// Once for each further tenth of its room.

@@ -142,7 +142,7 @@ impl Kept {
             period_s: self.period.as_secs_f32(),
             exposed_s: summary.shortest_wait_s,
             compression: float32_ring_bytes as f32 / summary.traffic.sent_bytes as f32,
-            error: error_of_step(summary, self.sum_energy),
+            error: error_of_step(summary, self.sum_energy, self.extent.values),
             residual: summary.residual_energy / self.sum_energy,
             last_in: name(summary.last_in),
             late_s: summary.longest_wait_s - summary.shortest_wait_s,

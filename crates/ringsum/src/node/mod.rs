@@ -97,9 +97,6 @@ pub struct State {
     pitch_in_from: Instant,
     /// How many jobs in a row have taken next to no time, as those of empty chunks do.
     short_jobs: usize,
-    /// When the last round committed.
-    pub committed: Duration,
-    /// How long the caller last took from a commit to the next round, which needs the codec.
     stopped_since: Option<Duration>,
     transfer: TransferLines,
     recent_steps: RecentSteps,
@@ -176,7 +173,6 @@ impl Node {
                 computing: 0,
                 pitch_in_from: Instant::now(),
                 short_jobs: 0,
-                committed: Duration::ZERO,
                 stopped_since: None,
                 transfer: TransferLines::default(),
                 recent_steps: RecentSteps::default(),

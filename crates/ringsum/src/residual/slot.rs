@@ -130,7 +130,8 @@ impl Slot {
         let (mut pieces, mut start) = (Vec::new(), 0);
         for (crossed, end) in crossings.chain([blocks]).map(|end| end.min(blocks)).enumerate() {
             while start < end {
-                let is_enough = |&it: &usize| codec.layout().values(start..it).len() >= VALUES_IN_A_PIECE;
+                let is_enough =
+                    |&it: &usize| codec.layout().values(start..it).len() >= VALUES_IN_A_PIECE;
                 let blocks = start..(start + 1..end).step_by(4).find(is_enough).unwrap_or(end);
                 let values = codec.layout().values(blocks.clone());
                 // SAFETY: the same.

@@ -15,10 +15,10 @@ impl Ring {
         self.wait(caller, Worker::checkpoint)
     }
 
-    /// Those that a checkpoint's `codec` may have. It starts with the step.
-    pub fn checkpoint_lens(&self) -> Vec<usize> {
+    /// The lengths of a checkpoint's `codec` when it held learned scales, with stacks and without.
+    pub fn earlier_checkpoint_lens(&self) -> [usize; 2] {
         let lens = self.node.workspace.read().codec.state_lens();
-        lens.into_iter().map(|len| size_of::<u64>() + len).collect()
+        [lens[1], lens[2]].map(|len| size_of::<u64>() + len)
     }
 
     /// What tells this run from any other of its job. Rounds only grow within one.

@@ -74,7 +74,11 @@ impl Sharing {
     }
 
     /// As [`Codec::encode`]. `None` leaves the job to the caller, as one without a checksum is.
-    pub fn encode(&self, (codec, regions): (&Codec, &Regions), job: &mut Encode<'_>) -> Option<Encoded> {
+    pub fn encode(
+        &self,
+        (codec, regions): (&Codec, &Regions),
+        job: &mut Encode<'_>,
+    ) -> Option<Encoded> {
         let checksum = job.checksum?;
         let other = self.holder(codec, regions, &job.blocks)?;
         let floats = |values: &[f32]| span(regions, bytemuck::cast_slice::<_, u8>(values));
@@ -87,7 +91,11 @@ impl Sharing {
             step: job.step,
             blocks: job.blocks.clone(),
             gradients: job.gradients.iter().map(gradient).collect::<Option<_>>()?,
-            children: job.children.iter().map(|it| (it.sender, it.extra_bits, Bytes::new(it.bytes))).collect(),
+            children: job
+                .children
+                .iter()
+                .map(|it| (it.sender, it.extra_bits, Bytes::new(it.bytes)))
+                .collect(),
             residual: floats(job.residual)?,
             recent: halves(job.recent)?,
             checksum,

@@ -119,8 +119,11 @@ impl Server {
                 factor,
             })
         });
-        let children =
-            job.children.iter().map(|&(sender, extra_bits, bytes)| Message { sender, extra_bits, bytes });
+        let children = job.children.iter().map(|&(sender, extra_bits, bytes)| Message {
+            sender,
+            extra_bits,
+            bytes,
+        });
         message.resize(codec.layout().partial_sum_len(job.blocks.clone(), job.extra_bits), 0);
         let encode = Encode {
             step: job.step,

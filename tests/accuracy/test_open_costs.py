@@ -1,4 +1,4 @@
-"""What compression still loses, or spends beyond a sixteenth of float32's bytes."""
+"""What uneven steps and pruning cost, in bytes and in residuals that are written off."""
 
 import numpy as np
 import pytest
@@ -13,38 +13,34 @@ def bytes_of_a_step(job, rings, factor=1.0):
     return rings[0].bytes_sent - before
 
 
-SPOILS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its error would spoil a later step"
-)
-
-
-@pytest.mark.parametrize("steps", [6, 16, pytest.param(17, marks=SPOILS)])
-def test_a_large_spike_loses_no_residual_with_the_wrappers_tuning(job, steps):
+@pytest.mark.parametrize("steps", [1, 17])
+@pytest.mark.parametrize("size", [5, 1e6])
+def test_the_wrappers_tuning_writes_off_only_a_debt_far_above_the_steps(job, size, steps):
     rings = job.found(2, SHAPES, tuning={"stale_above": 16})
-    for size in [1] * 10 + [1e6] * steps + [1] * 40:
-        bytes_of_a_step(job, rings, size)
-    assert not rings[0].write_offs
+    for each in [1] * 10 + [size] * steps + [1] * 40:
+        bytes_of_a_step(job, rings, each)
+    for ring in rings:
+        expected = [(ring.name, 10 + steps + 32)] * (size > 16)
+        assert [(lost.worker, lost.step) for lost in ring.write_offs] == expected
+        assert np.abs(ring.residuals()["weight"]).max() < 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mask takes a bit for each value")
 def test_random_pruning_costs_little_more_than_the_entropy_of_its_mask(job):
     rings, kept = job.found(2, SHAPES), np.random.default_rng(0).random(SHAPES["weight"]) > 0.3
     dense, pruned = (sum(bytes_of_a_step(job, rings, it) for _ in range(20)) for it in (1, kept))
     assert pruned < 1.3 * dense
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other steps pass for bursts")
 @pytest.mark.parametrize("tiny", [range(0, 50, 10), (0, 5, 30)], ids=str)
-def test_under_join_frequent_tiny_steps_cost_no_more_than_8_bits(job, tiny):
+def test_under_join_frequent_tiny_steps_cost_no_more_bytes(job, tiny):
     rings = job.found(2, SHAPES)
     steady = sum(bytes_of_a_step(job, rings) for _ in range(50))
     sizes = [1e-6 if step in tiny else 1 for step in range(50)]
-    assert sum(bytes_of_a_step(job, rings, size) for size in sizes) < 4 * steady
+    assert sum(bytes_of_a_step(job, rings, size) for size in sizes) < 1.1 * steady
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many of them travel as float32")
-def test_steps_of_widely_scattered_sizes_cost_little_more_than_8_bits(job):
+def test_steps_of_widely_scattered_sizes_cost_no_more_bytes(job):
     rings = job.found(2, SHAPES, bits=2, tuning={"stale_above": 16})
     sizes = np.random.default_rng(0).lognormal(sigma=2, size=300).tolist()
     sent = [bytes_of_a_step(job, rings, size) for size in sizes]
-    assert 8 * np.mean(sent[100:]) / np.prod(SHAPES["weight"]) < 10.5
+    assert 8 * np.mean(sent[100:]) / np.prod(SHAPES["weight"]) < 2.5

@@ -1,7 +1,5 @@
 """A spike's error ends with the spike, on real rings and through faults, and its cause is named."""
 
-import re
-
 import numpy as np
 import pytest
 from ringsum.core.widths import TRAINING_TUNING
@@ -31,13 +29,13 @@ class Training:
         self.sums = self.job.step(self.rings, gradients)
         return np.mean((total([self.sums]) - total(gradients)) ** 2) / len(self.rings)
 
-    def assert_recovers(self, steps_taken=0):
+    def assert_recovers(self):
         errors = [self.step() / self.usual_error for _ in range(12)]
-        assert max(errors[max(0, 2 - steps_taken) :]) < 2, errors
+        assert max(errors) < 2, errors
 
 
 @pytest.mark.parametrize("schedule", ["nested", "direct"])
-def test_the_error_is_usual_in_the_third_step_after_a_sudden_or_decaying_spike(job, schedule):
+def test_the_error_is_usual_from_the_first_step_after_a_sudden_or_decaying_spike(job, schedule):
     training = Training(job, schedule=schedule)
     for size in (7, 300, 1e6):
         training.step(size, only=training.rings[3])
@@ -55,17 +53,10 @@ def test_a_view_change_after_a_spike_causes_no_second_burst(job, size, steps_bet
     for _ in range(steps_between):
         training.step()
     crash(training.rings.pop(2))
-    training.assert_recovers(steps_between)
+    training.assert_recovers()
 
 
-IS_QUANTIZED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a rise of over 16 steps is quantized, and join conserves its error",
-)
-
-
-@pytest.mark.parametrize("steps", [5, pytest.param(30, marks=IS_QUANTIZED)])
+@pytest.mark.parametrize("steps", [5, 30])
 def test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step(job, steps):
     rings, rng = job.found(4, SHAPES, min_workers=3, step_timeout=1), np.random.default_rng(0)
 
@@ -98,11 +89,11 @@ def test_a_worker_with_large_gradients_leaves_no_lasting_error(job, size):
     while not leaving.done():
         job.each(training.rings, lambda ring: ring.allreduce(zeros))
     assert leaving.result()
-    training.assert_recovers(steps_taken=2)
+    training.assert_recovers()
 
 
 @pytest.mark.parametrize("size", [30, 1e6])
-def test_an_evicted_worker_replays_a_flush_to_the_same_bits(job, size):
+def test_an_evicted_worker_replays_a_spike_to_the_same_bits(job, size):
     training = Training(job, step_timeout=1)
     late, missed = training.rings.pop(), []
     for each in (1, size, 1, 1):
@@ -111,15 +102,15 @@ def test_an_evicted_worker_replays_a_flush_to_the_same_bits(job, size):
     assert [bits_of(step.sums) for step in late.catch_up()] == missed
 
 
-@pytest.mark.parametrize(("spike", "wide_step"), [(1e6, 1), (12, 2)])
-def test_only_one_step_of_a_spike_carries_more_bytes(job, spike, wide_step):
+@pytest.mark.parametrize("spike", [1e6, 12])
+def test_a_spike_costs_no_more_bytes(job, spike):
     training = Training(job)
     sent = []
     for size in (1, spike, 1, 1, 1):
         before = sum(ring.bytes_sent for ring in training.rings)
         training.step(size)
         sent.append(sum(ring.bytes_sent for ring in training.rings) - before)
-    assert [each > 3 * sent[0] for each in sent] == [step == wide_step for step in range(5)]
+    assert max(sent) < 1.5 * min(sent)
 
 
 @pytest.mark.parametrize("bits", [2, 32])
@@ -141,7 +132,7 @@ def test_every_member_names_a_worker_whose_gradient_is_far_out_of_line(job, capl
     assert "w0: in step 1 the gradient of w17 was 1e+06 times" in caplog.text
 
 
-def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
+def test_a_skipped_worker_relays_a_spike_and_does_not_shift_the_blame(job):
     rings = job.found(WORKERS, SHAPES, straggler_wait=0.2, min_workers=WORKERS - 1)
     job.step(rings)
     late, missed = rings.pop(1), []
@@ -160,7 +151,7 @@ def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
 
 
 @pytest.mark.parametrize("size", [30, 100])
-def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, caplog, size):
+def test_a_worker_with_large_gradients_that_comes_and_goes_costs_no_more_bytes(job, size):
     rings, rng = job.found(WORKERS, SHAPES), np.random.default_rng(0)
 
     def bytes_of_step(takes_part):
@@ -172,11 +163,7 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, 
         return rings[0].bytes_sent - before
 
     sent = [bytes_of_step(part == "x") for part in "xxxxxx..xxx.x..x..xxxx...xxxx"]
-    # Its steps are so uneven that they are widened. That lasts, where a flush is one long step.
-    widened = int(re.search(r"from step (\d+), .* more bits", caplog.text)[1])
-    assert max(sent[1:widened]) < 2 * min(sent[1:])
-    assert max(sent[widened:]) < 4 * min(sent[1:])
-    assert all(sent[step] < 1.2 * min(sent[step:]) for step in range(widened, len(sent)))
+    assert max(sent[1:]) < 2 * min(sent[1:])
 
 
 @pytest.mark.parametrize("away", [{"step_timeout": 1}, {"straggler_wait": 0.2}])
@@ -196,4 +183,6 @@ def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
     for _ in range(5):
         rings[0].request_flush()
         assert largest_sum(rings, 1) < 100 * usual
-    assert [[(it.worker, it.step) for it in ring.write_offs] for ring in rings] == [[("*", 33)]] * 4
+    lost = [[(it.worker, it.step) for it in ring.write_offs] for ring in rings]
+    assert lost[:3] == [[(ring.name, 33)] for ring in rings[:3]]
+    assert [worker for worker, _ in lost[3]] == ["w3"]

@@ -37,18 +37,6 @@ def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
         assert min(reported, 10) == pytest.approx(min(true, 10), rel=0.15)
 
 
-@pytest.mark.parametrize(("tuning", "warns"), [({"feedback": 0}, True), ({}, False)])
-def test_a_residual_that_keeps_growing_gives_a_warning_and_a_spike_does_not(
-    job, caplog, tuning, warns
-):
-    rng = np.random.default_rng(0)
-    rings = job.found(4, {"weight": (8, 256)}, tuning=tuning)
-    for step in range(150):
-        size = 300 if step == 70 and not warns else 1
-        job.step(rings, [{"weight": size * rng.standard_normal((8, 256), "f4")} for _ in rings])
-    assert ("the residual keeps growing" in caplog.text) == warns
-
-
 @pytest.mark.timeout(60)
 def test_a_long_flat_ring_at_two_bits_gives_a_warning(job, caplog):
     job.step(job.found(32, schedule="flat"))

@@ -27,7 +27,6 @@ def test_a_spike_that_comes_first_or_lasts_spoils_no_later_step(
             optimizer.zero_grad()
         return sizes[spike.stop :], model.ring.write_offs
 
-    is_quantized = spike.start == 0 or len(spike) > 16
-    for sizes, write_offs in job.each(range(WORKERS), train):
+    for rank, (sizes, write_offs) in enumerate(job.each(range(WORKERS), train)):
         assert max(sizes) < 2 * ((1 - zeros) / WORKERS) ** 0.5
-        assert [each.worker for each in write_offs] == ["*"] * is_quantized
+        assert [each.worker for each in write_offs] == [f"w{rank}"]

@@ -24,7 +24,7 @@ pub struct Debts {
 struct Debt {
     /// Of the residual that the last step could repay. Rows that wait for a gradient are left out.
     energy: f64,
-    /// The energies that we encoded in the tensor's last steps, the latest first.
+    /// The energies of the tensor's last steps, the latest first.
     steps: VecDeque<f64>,
 }
 
@@ -45,14 +45,18 @@ impl Debts {
         (0..self.tensors.len()).filter(|&tensor| is_stale(&self.tensors[tensor])).collect()
     }
 
-    /// Takes in our own part of a step that has committed.
+    /// Takes in a step that has committed. Where we encoded nothing, the others' sum stands for it.
     pub fn follow(&mut self, measures: &[Measure], written_off: &[usize]) {
         written_off.iter().for_each(|&tensor| self.tensors[tensor] = Debt::default());
         for (debt, measure) in self.tensors.iter_mut().zip(measures) {
+            let mut step = measure.sum_energy;
             if measure.input_energy > 0.0 {
+                step = measure.input_energy;
                 debt.energy = measure.residual_energy - measure.waiting_energy;
+            }
+            if step > 0.0 {
                 debt.steps.truncate(PATIENCE_STEPS - 1);
-                debt.steps.push_front(measure.input_energy);
+                debt.steps.push_front(step);
             }
         }
     }

@@ -465,6 +465,7 @@ impl Backend for Workspace {
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
         let sums = Sums { result, ..self.sums(measures) };
+        self.debts.follow(&sums.measures, &[]);
         self.end_step();
         sums
     }

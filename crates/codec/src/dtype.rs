@@ -100,10 +100,10 @@ mod tests {
     use super::Dtype::{self, Bfloat16, Float16, Float32};
     use crate::random::Key;
     use crate::simd::{Level, Line};
-    use crate::{BadValue, Cause, Codec, Encode, Settings, Sink, Source, TensorSpec};
+    use crate::{BadValue, Cause, Codec, Encode, OWNER, Settings, Sink, Source, TensorSpec};
 
-    /// Whole blocks, then each kind of short one.
-    const LENGTHS: [usize; 5] = [1 << 16, 512 + 200, 256 + 100, 40, 256 + 3];
+    /// Whole tiles, then each kind of short one.
+    const SHAPES: [[usize; 2]; 5] = [[128, 256], [70, 100], [200, 9], [1, 40], [1, 4096 + 3]];
 
     fn narrow(dtype: Dtype, values: impl Iterator<Item = f32>) -> Vec<u8> {
         let bytes = |value: f32| match dtype {
@@ -134,8 +134,8 @@ mod tests {
 
     fn each_case(mut test: impl FnMut(&Codec, Dtype, f32, usize)) {
         for (level, bits) in Level::available().into_iter().flat_map(|l| [(l, 2), (l, 32)]) {
-            for len in LENGTHS {
-                let spec = TensorSpec::new("", [len]);
+            for shape in SHAPES {
+                let (spec, len) = (TensorSpec::new("", shape), shape[0] * shape[1]);
                 let codec = Codec::at_level(level, vec![spec], Settings::new(bits).unwrap(), 1);
                 for dtype in [Float32, Bfloat16, Float16] {
                     [1.0, 3.3].into_iter().for_each(|factor| test(&codec, dtype, factor, len));
@@ -150,18 +150,21 @@ mod tests {
         let blocks = 0..layout.block_count();
         let mut message = vec![0; layout.result_len(blocks.clone())];
         let mut staged = vec![0.0; layout.buffer_len()];
-        codec.encode(Encode {
+        let encoded = codec.encode(Encode {
             step: 0,
             blocks,
             gradients: &[Some(gradient)],
             children: &[],
             residual: &staged.clone(),
+            recent: &vec![0; staged.len()],
+            checksum: None,
+            staged_recent: &mut vec![0; staged.len()],
             staged: &mut staged,
-            holdback: None,
+            sender: OWNER,
             extra_bits: 0,
             message: &mut message,
         })?;
-        Ok((message, staged))
+        Ok((encoded.sparse.unwrap_or(message), staged))
     }
 
     #[test]
@@ -181,22 +184,18 @@ mod tests {
             let (message, mut sums) =
                 encode(codec, Vec::from_iter(values(len))[..].into()).unwrap();
             let blocks = 0..codec.layout().block_count();
-            codec.decode(0, blocks.clone(), &message, &mut sums);
+            let mut sink = Some(Sink::from(&mut sums[..len]));
+            _ = codec.decode(0, blocks.clone(), &message, |_| sink.take().unwrap());
             let expected = narrow(dtype, sums[..len].iter().map(|sum| sum * factor));
 
             for skew in [0, dtype.size()] {
                 let mut lines = vec![Line([0.0; _]); len / 8 + 2];
                 let room = &mut bytemuck::cast_slice_mut(&mut lines)[skew..];
                 let mut rest = &mut room[..];
-                codec.decode_into(
-                    0,
-                    blocks.clone(),
-                    &message,
-                    |crate::Place { values, .. }| {
-                        let bytes = rest.split_off_mut(..values.len() * dtype.size()).unwrap();
-                        Sink { dtype, bytes, factor }
-                    },
-                );
+                _ = codec.decode(0, blocks.clone(), &message, |crate::Place { values, .. }| {
+                    let bytes = rest.split_off_mut(..values.len() * dtype.size()).unwrap();
+                    Sink { dtype, bytes, factor }
+                });
                 let (found, beyond) = room.split_at(expected.len());
                 assert!(found == expected, "{len} values of {dtype:?} times {factor}");
                 assert!(beyond.iter().all(|&byte| byte == 0));

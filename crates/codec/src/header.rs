@@ -22,9 +22,9 @@ pub fn read(bytes: &[u8]) -> f64 {
     f64::from_bits((u64::from(u16::from_le_bytes([bytes[0], bytes[1]])) + ORIGIN) << DROPPED_BITS)
 }
 
-/// A share of error is a float with 5 bits of exponent and 3 of fraction, from 2^-24 up.
-const ERROR_DROPPED_BITS: u32 = 52 - 3;
-const ERROR_ORIGIN: u64 = (1023 - 24) << 3;
+/// A share of error is a float with 4 bits of exponent and 4 of fraction, from 2^-13 up.
+const ERROR_DROPPED_BITS: u32 = 52 - 4;
+const ERROR_ORIGIN: u64 = (1023 - 13) << 4;
 
 /// `share` is the energy of all errors on the way so far, over that of the decoded tile.
 pub fn write_error(share: f64, bytes: &mut [u8]) {

@@ -48,8 +48,13 @@ impl Kernel for Hop<'_, '_, '_> {
                 job.outcome.measure.waiting_energy += waiting;
             }
             let debt = owed.residual_energy / input_energy;
-            let terms = rule.terms(owed.recent_energy.into(), debt, codec.noise());
-            let size = input_energy.sqrt();
+            let (mut terms, size) =
+                (rule.terms(owed.recent_energy.into(), debt), input_energy.sqrt());
+            if rule.may_hold_back() {
+                let holds = overlap::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
+                terms.holdback =
+                    rule.holdback(terms, codec.noise(), holds, their_error / input_energy);
+            }
             pay::<V>(job.scratch, mask, size, terms, rule.memory);
             codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
             let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
@@ -117,6 +122,22 @@ fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, 
         }
         (live.total(), energy::<V>(&tile[..ACROSS * height]))
     }))
+}
+
+/// How many times the residual holds the input. The two have these norms.
+#[inline(always)]
+fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f64 {
+    if debt == 0.0 {
+        return 0.0;
+    }
+    let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
+    let mut products = Squares::<V>::new();
+    for row in 0..mask.height() {
+        let input = per_size.times(get::<V>(&scratch.input, row));
+        let residual = per_debt.times(get::<V>(&scratch.balances.residual, row));
+        unrolled!(|i| products.0[i] = input[i].mul_add(residual[i], products.0[i]));
+    }
+    f64::from(products.total()) * debt / size
 }
 
 /// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`

@@ -3,7 +3,7 @@
 //! A tile with no zeros takes one bit, which is 0. An empty one takes two, and one like the last
 //! three. Any other lists its live rows and columns, and then the rows that have further zeros.
 
-use crate::bits::{Bits, ones, places};
+use crate::bits::{Bits, places};
 use crate::mask::Mask;
 use crate::tiling::SIDE;
 
@@ -76,20 +76,19 @@ fn write_row(live: u64, all: u64, bits: &mut Bits) {
     let lists = [all ^ live, live, live ^ live << 1].into_iter().zip(0..);
     let (list, kind) = lists.min_by_key(|(list, _)| list.count_ones()).expect("there are three");
     let count = list.count_ones() as usize;
-    if COUNT_BITS + PLACE_BITS * count < reach(all) {
+    if bits.push_flag(KIND_BITS + COUNT_BITS + PLACE_BITS * count < reach(all)) {
         bits.push(kind | (count as u64) << KIND_BITS, KIND_BITS + COUNT_BITS);
         places(list).for_each(|place| bits.push(place as u64, PLACE_BITS));
     } else {
-        bits.push(ones(KIND_BITS), KIND_BITS);
         bits.push(live, reach(all));
     }
 }
 
 fn read_row(all: u64, bits: &mut Bits) -> u64 {
-    let kind = bits.take(KIND_BITS);
-    if kind == ones(KIND_BITS) {
+    if !bits.take_flag() {
         return bits.take(reach(all));
     }
+    let kind = bits.take(KIND_BITS);
     let list = (0..bits.take(COUNT_BITS)).fold(0, |list, _| list | 1 << bits.take(PLACE_BITS));
     match kind {
         0 => all ^ list,

@@ -6,8 +6,10 @@
 //! one takes a vector from each of those groups. If the count is no multiple of 16, the last group
 //! of a pass wraps round and overlaps the first, so that nothing is padded.
 //!
-//! Adding two vectors is cheap and mixing lanes is not. So the Hadamard matrix is a transform down
-//! each lane, a *deal* that gives one of each lane's values to every lane, and another transform.
+//! Adding two vectors is cheap and mixing lanes is not. So the outer passes make their matrix of a
+//! transform down each lane, a *deal* that gives one of each lane's values to every lane, and
+//! another transform. The middle pass does mix lanes: a deal would leave a lone value's energy
+//! uneven between the groups of the last pass.
 
 use crate::memory::Ahead;
 use crate::random::Key;
@@ -18,9 +20,11 @@ const GROUP: usize = 16;
 const PASSES: usize = 3;
 /// Fewer vectors than a group are turned in pairs, in so many rounds.
 const SHORT_ROUNDS: usize = 4;
-/// The cosine and sine of a round's turns. Equal ones spread values fastest, but by themselves they
-/// would leave a lone value on a few points, which quantize with a bias.
-const TURNS: [[f32; 2]; 2] = [[std::f32::consts::FRAC_1_SQRT_2; 2], [0.8, 0.6]];
+/// The cosine and sine of those turns.
+const TURN: [f32; 2] = [0.8, 0.6];
+/// Each stage of [`mix_lanes`] maps `(a, b)` to `(w a + b, a - w b)`. If every `w` were 1, results
+/// would lie on a lattice: a lone value would be quantized with a bias, and some sums be zero by chance.
+const LANE_WEIGHTS: [f32; 4] = [1.0, 0.8, 1.0, 1.199_593_4];
 
 /// A key picks one of so many places in [`SIGNS`].
 const PLACES: usize = 1024;
@@ -75,8 +79,12 @@ pub fn rotate<V: Vector, const UNDOES: bool, const N: usize>(
                     each!(|i| vectors[i] = vectors[i].mul(V::load(&signs[i])));
                 }
                 hadamard(&mut vectors);
-                each!(|i| vectors[i] = vectors[i].exchange(i));
-                hadamard(&mut vectors);
+                if pass == 1 {
+                    each!(|i| vectors[i] = mix_lanes(vectors[i]));
+                } else {
+                    each!(|i| vectors[i] = vectors[i].exchange(i));
+                    hadamard(&mut vectors);
+                }
                 if UNDOES {
                     each!(|i| vectors[i] = vectors[i].mul(V::load(&signs[i])));
                 }
@@ -95,19 +103,19 @@ fn hadamard<V: Vector>(vectors: &mut [V; GROUP]) {
     }));
 }
 
-/// A round gives each vector signs and turns its lanes, and then turns it with a later vector.
+/// A round gives each vector signs and mixes its lanes, and then turns it with a later vector.
 #[inline(always)]
 fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
     let len = lines.len();
     for half in 0..2 * SHORT_ROUNDS {
         let half = in_order::<UNDOES>(half, 2 * SHORT_ROUNDS);
-        let (round, [cosine, sine]) = (half / 2, TURNS[half / 2 % 2]);
+        let (round, [cosine, sine]) = (half / 2, TURN);
         if half % 2 == 0 {
             for (line, signs) in lines.iter_mut().zip(signs(key, round)) {
-                let (vector, signs) = (V::load(&line.0), V::load(signs).mul(V::splat(16.0)));
+                let (vector, signs) = (V::load(&line.0), V::load(signs).mul(V::splat(4.0)));
                 line.0 = match UNDOES {
-                    false => turn_lanes(vector.mul(signs), cosine, sine),
-                    true => turn_lanes(vector, cosine, sine).mul(signs),
+                    false => mix_lanes(vector.mul(signs)),
+                    true => mix_lanes(vector).mul(signs),
                 }
                 .to_array();
             }
@@ -125,13 +133,13 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
     }
 }
 
-/// It is its own inverse.
+/// Multiplies the energy by 16, and is its own transpose.
 #[inline(always)]
-fn turn_lanes<V: Vector>(mut vector: V, cosine: f32, sine: f32) -> V {
+fn mix_lanes<V: Vector>(mut vector: V) -> V {
     unrolled!(|stage| {
         let upper = [0xaaaa, 0xcccc, 0xf0f0, 0xff00][stage];
-        let cosines = V::splat(cosine).xor(V::splat(-0.0).clear_lanes(!upper));
-        vector = vector.mul_add(cosines, vector.exchange(1 << stage).mul(V::splat(sine)));
+        let weights = V::splat(LANE_WEIGHTS[stage]).xor(V::splat(-0.0).clear_lanes(!upper));
+        vector = vector.mul_add(weights, vector.exchange(1 << stage));
     });
     vector
 }

@@ -7,12 +7,21 @@
 //! takes shorter steps than in float32. An owner therefore shrinks its result back to about the sum's
 //! energy. That part, the *holdback*, joins its residual, and is repaid over some fifty steps: a
 //! quicker repayment would take the damping out of momentum. An owner holds back only in proportion
-//! to what it repays, so its residual stays bounded for steps of any sizes.
+//! to what it repays, and nothing in a direction that it owes much of, so its residual stays bounded.
+
+use std::ops::Range;
 
 use crate::settings::Settings;
 
 /// A holdback makes up for no more error than this.
 const MOST_ERROR: f64 = 0.6;
+/// An owner holds back nothing once its residual holds so many times the input.
+const MOST_HELD: f64 = 2.4;
+/// An input is *noisy* if about half of its energy is error, as when one leaf's gradient outweighs
+/// all the others. Over this range of that share, the holdback rises to its full size in any step.
+const NOISY: Range<f64> = 0.45..0.55;
+/// A result with more noise than this belongs to a job whose inputs are always noisy.
+const COARSE_NOISE: f64 = 0.2;
 
 /// The rule at one hop.
 #[derive(Clone, Copy)]
@@ -22,6 +31,7 @@ pub struct Rule {
     feedback: f64,
     repayment: f64,
     shrink: f64,
+    is_early: bool,
     pub memory: f32,
 }
 
@@ -38,25 +48,37 @@ impl Rule {
     /// A job's first gradients are large and alike, and would soon be badly out of date. So while it
     /// `is_early` nothing is held back. Nor is as much fed back, since nothing makes up for that error.
     pub fn new(settings: &Settings, noise: f64, is_early: bool, owns_a_sum: bool) -> Self {
-        let is_on = settings.feedback > 0.0;
+        let (is_on, pace) = (settings.feedback > 0.0, if is_early { 0.5 } else { 1.0 });
         Self {
             noise,
-            feedback: f64::from(settings.feedback) / if is_early { 2.0 } else { 1.0 },
-            repayment: if is_on { settings.repayment.into() } else { 0.0 },
-            shrink: if is_on && owns_a_sum && !is_early { settings.shrink.into() } else { 0.0 },
+            feedback: pace * f64::from(settings.feedback),
+            repayment: if is_on { pace * f64::from(settings.repayment) } else { 0.0 },
+            shrink: if is_on && owns_a_sum { settings.shrink.into() } else { 0.0 },
+            is_early,
             memory: settings.memory,
         }
     }
 
-    /// For accounts with these energies, relative to the input's. A sparse tile has less `noise` than
-    /// its hop, and so less to hold back.
-    pub fn terms(self, recent: f64, residual: f64, noise: f64) -> Terms {
+    /// For accounts with these energies, relative to the input's.
+    pub fn terms(self, recent: f64, residual: f64) -> Terms {
         let pay = |energy: f64, most: f64| most.min(self.noise / energy);
-        let of_residual = pay(residual, self.repayment);
-        let holdback = (self.shrink > 0.0).then(|| {
-            let most = 1.0 - (1.0 + (self.shrink * noise).min(MOST_ERROR)).sqrt().recip();
-            most * of_residual / self.repayment
-        });
-        Terms { of_recent: pay(recent, self.feedback), of_residual, holdback }
+        let (of_recent, of_residual) = (pay(recent, self.feedback), pay(residual, self.repayment));
+        Terms { of_recent, of_residual, holdback: None }
+    }
+
+    pub fn may_hold_back(self) -> bool {
+        self.shrink > 0.0
+    }
+
+    /// For a tile that is quantized with this `noise`, which a sparse one has less of than its hop.
+    /// The residual `holds` the input so many times, and this share of the input's energy is `error`.
+    pub fn holdback(self, terms: Terms, noise: f64, holds: f64, error: f64) -> Option<f64> {
+        let usual = if self.is_early { 0.0 } else { terms.of_residual / self.repayment };
+        let noisy = (error - NOISY.start) / (NOISY.end - NOISY.start);
+        let part = if noise < COARSE_NOISE { usual.max(noisy.min(1.0)) } else { usual };
+        let full = 1.0 - (1.0 + (self.shrink * noise).min(MOST_ERROR)).sqrt().recip();
+        let fullness = (holds / MOST_HELD).clamp(0.0, 1.0);
+        let room = 1.0 - fullness * fullness;
+        (part > 0.0).then_some(full * part * room)
     }
 }

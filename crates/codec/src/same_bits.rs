@@ -7,21 +7,27 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::random::Key;
 use crate::simd::{LANES, Level, Line};
-use crate::{Codec, Encode, Holdback, Message, Settings, TensorSpec};
+use crate::{Codec, Encode, Message, OWNER, Place, Settings, TensorSpec};
 
 /// The extra bits of a chain of hops, of which the last is the owner's.
-const EXTRA_BITS: [i8; 6] = [0, 1, 2, 3, 4, 0];
-/// The size of each step's gradients. A jump brings outliers, or a flush at 8 bits or at 32.
-const SIZES: [f32; 14] =
-    [1.0, 1.0, 30.0, 1.0, 300.0, 1.0, 1.0, 0.0, 1e-41, 1e-41, 1e-41, 1e30, 1e-20, 1.0];
+const EXTRA_BITS: [i8; 7] = [-1, 0, 1, 2, 3, 4, 0];
+/// The size of each step's gradients.
+const SIZES: [f32; 10] = [1.0, 1.0, 300.0, 1.0, 0.0, 1e-41, 1e-41, 1e30, 1e-20, 1.0];
 /// Of the steps before those, each of which has zeros in the same places on all workers.
-const ZERO_PERCENTS: [u64; 3] = [10, 60, 90];
+const ZERO_PERCENTS: [u64; 3] = [1, 60, 92];
+/// The holdback begins with this step, and the last is a flush.
+const EARLY_STEPS: u64 = 2;
 
 fn tensors() -> Vec<TensorSpec> {
-    let shapes: [&[usize]; 9] =
-        [&[], &[40], &[0], &[100], &[261], &[9, 31], &[8, 512], &[9, 300], &[600, 8]];
+    let shapes: [&[usize]; 8] = [&[], &[40], &[0], &[200], &[4400], &[66, 72], &[200, 9], &[9, 31]];
     let spec = |shape: &[usize], exact| TensorSpec { exact, ..TensorSpec::new("", shape) };
     shapes.into_iter().map(|shape| spec(shape, false)).chain([spec(&[300], true)]).collect()
+}
+
+/// At 3 bits, the hops have all the grids whose levels are no power of two.
+fn settings(bits: u8) -> Settings {
+    let settings = Settings { early_steps: EARLY_STEPS, ..Settings::new(bits).unwrap() };
+    if bits == 3 { Settings { levels: [3, 8, 5, 6, 11, 16], ..settings } } else { settings }
 }
 
 /// Built from bits, so that the thread's floating-point mode cannot touch it.
@@ -32,7 +38,7 @@ fn gradient(key: Key, size: f32, len: usize) -> Vec<f32> {
 
 /// `len` of the floats in `room`, starting `skew` past a cache line.
 fn skewed(room: &mut Vec<f32>, len: usize, skew: usize) -> &mut [f32] {
-    *room = vec![f32::NAN; len + LANES + skew];
+    *room = vec![0.0; len + LANES + skew];
     let start = room.as_ptr().align_offset(align_of::<Line>()) + skew;
     &mut room[start..][..len]
 }
@@ -48,93 +54,66 @@ fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Transcript {
     skewed_transcript(level, bits, chunk_blocks, 0)
 }
 
-fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Transcript {
-    owners_transcript(level, bits, chunk_blocks, skew, None)
-}
-
 /// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
-/// of this many blocks, and decode all of them at once. With `tries`, the owner decodes what it can as
-/// it encodes, each time after a job that fails, and counts where it could not and where it could.
-fn owners_transcript(
-    level: Level,
-    bits: u8,
-    chunk_blocks: usize,
-    skew: usize,
-    mut tries: Option<&mut [usize; 2]>,
-) -> Transcript {
-    let mut codec = Codec::at_level(level, tensors(), Settings::new(bits).unwrap(), 5);
-    let layout = codec.layout().clone();
-    let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
-    let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
-    let mut residuals = vec![vec![0.0; layout.buffer_len()]; EXTRA_BITS.len()];
+/// of this many blocks, and decode all of them at once.
+fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Transcript {
+    let mut codec = Codec::at_level(level, tensors(), settings(bits), 5);
+    let (block_count, len) = (codec.layout().block_count(), codec.layout().buffer_len());
+    let chunk = |start: usize| start..block_count.min(start + chunk_blocks);
+    let chunks: Vec<_> = (0..block_count).step_by(chunk_blocks).map(chunk).collect();
+    let mut accounts = vec![(vec![0.0; len], vec![0; len]); EXTRA_BITS.len()];
     let (mut transcript, mut sparse_messages, mut room) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut held, mut holdback_room) = (vec![0.0; layout.buffer_len()], Vec::new());
-    (0..codec.settings().early_steps).for_each(|_| codec.commit(false));
 
     let steps =
         ZERO_PERCENTS.map(|percent| (1.0, percent)).into_iter().chain(SIZES.map(|size| (size, 0)));
     for (step, (size, zero_percent)) in (0..).zip(steps) {
-        codec.begin();
+        match step as usize + 1 == ZERO_PERCENTS.len() + SIZES.len() {
+            true => codec.begin_flush(),
+            false => codec.begin(),
+        }
         let layout = codec.layout().clone();
-        let next_held = skewed(&mut holdback_room, layout.buffer_len(), skew);
-        next_held.fill(0.0);
-        let (mut sums_room, mut decoded) = (Vec::new(), Vec::new());
-        let sums = skewed(&mut sums_room, layout.buffer_len(), skew);
-        let mut received: Option<(i8, Vec<Vec<u8>>)> = None;
+        let mut received: Option<(u32, i8, Vec<Vec<u8>>)> = None;
         for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
-            let mut gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
+            let mut gradient = gradient(Key(step).child(worker as u64), size, len);
             let zeros =
                 (0..).zip(&mut gradient).filter(|(at, _)| Key(1).draw(*at) % 100 < zero_percent);
             zeros.for_each(|(_, value)| *value = 0.0);
-            let staged = skewed(&mut room, layout.buffer_len(), skew);
+            let (staged, mut staged_recent) = (skewed(&mut room, len, skew), vec![0; len]);
+            let sender = if worker + 1 == EXTRA_BITS.len() { OWNER } else { worker as u32 + 1 };
             let (mut checksum, mut is_sparse) = (0_u64, false);
             let encode = |(chunk, blocks): (usize, &Range<usize>)| {
-                let tensors = layout.tensors_in(blocks.clone());
+                let (tensors, values) =
+                    (layout.tensors_in(blocks.clone()), || layout.values(blocks.clone()));
                 let gradients =
                     tensors.map(|tensor| Some(gradient[layout.tensor_values(tensor)].into()));
-                let child = received
-                    .as_ref()
-                    .map(|(bits, all)| Message { extra_bits: *bits, bytes: &all[chunk] });
+                let child = received.as_ref().map(|&(sender, extra_bits, ref all)| Message {
+                    sender,
+                    extra_bits,
+                    bytes: &all[chunk],
+                });
                 let mut message =
                     vec![chunk as u8; layout.partial_sum_len(blocks.clone(), extra_bits)];
-                let mut job = Encode {
+                let job = Encode {
                     step,
                     blocks: blocks.clone(),
                     gradients: &gradients.collect::<Vec<_>>(),
                     children: child.as_slice(),
-                    residual: &residuals[worker][layout.values(blocks.clone())],
-                    staged: &mut staged[layout.values(blocks.clone())],
-                    holdback: (worker == EXTRA_BITS.len() - 1).then_some(Holdback {
-                        held: &held[layout.values(blocks.clone())],
-                        staged: &mut next_held[layout.values(blocks.clone())],
-                    }),
+                    residual: &accounts[worker].0[values()],
+                    recent: &accounts[worker].1[values()],
+                    checksum: None,
+                    staged: &mut staged[values()],
+                    staged_recent: &mut staged_recent[values()],
+                    sender,
                     extra_bits,
                     message: &mut message,
                 };
-                let place = job.holdback.as_ref().and(codec.owners_place(blocks.clone()));
-                let encoded = match (&mut tries, place) {
-                    (Some(tries), Some(_)) => {
-                        let sums = &mut sums[layout.values(blocks.clone())];
-                        let right = codec.checksum_of(blocks.clone(), job.residual);
-                        assert_eq!(
-                            codec.encode_and_decode(job.reborrow(), !right, sums.into()),
-                            None
-                        );
-                        sums.fill(f32::NAN);
-                        let (encoded, is_decoded) =
-                            codec.encode_and_decode(job, right, sums.into()).unwrap();
-                        decoded.extend(is_decoded.then(|| blocks.clone()));
-                        tries[usize::from(is_decoded)] += 1;
-                        encoded
-                    }
-                    _ => codec.encode(job).unwrap(),
-                };
+                let encoded = codec.encode(job).unwrap();
                 checksum = checksum.wrapping_add(encoded.checksum);
                 is_sparse |= encoded.sparse.is_some();
                 encoded.sparse.unwrap_or(message)
             };
             let messages: Vec<_> = chunks.iter().enumerate().map(encode).collect();
-            assert_eq!(checksum, codec.checksum(staged));
+            assert_eq!(checksum, codec.checksum_of(0..block_count, staged, &staged_recent));
             if is_sparse {
                 sparse_messages.extend(messages.concat());
             } else {
@@ -142,23 +121,30 @@ fn owners_transcript(
             }
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
-            (residuals[worker], received) = (staged.to_vec(), Some((extra_bits, messages)));
+            transcript.extend(bytemuck::cast_slice::<u16, u8>(&staged_recent));
+            accounts[worker] = (staged.to_vec(), staged_recent);
+            received = Some((sender, extra_bits, messages));
         }
 
+        let sums = skewed(&mut room, len, skew);
         thread::scope(|scope| {
-            let mut rest = &mut sums[..];
-            for (blocks, result) in chunks.iter().zip(received.unwrap().1).rev() {
-                let sums = rest.split_off_mut(layout.values(blocks.clone()).start..).unwrap();
-                let codec = &codec;
-                if !decoded.contains(blocks) {
-                    scope.spawn(move || codec.decode(step, blocks.clone(), &result, sums));
-                }
+            let (mut rest, codec) = (&mut sums[..], &codec);
+            for (blocks, result) in chunks.iter().zip(received.unwrap().2).rev() {
+                let Range { start, end } = layout.values(blocks.clone());
+                let mut sums = rest.split_off_mut(start..).unwrap();
+                let sinks = move |Place { tensor, values, .. }| {
+                    let start = codec.layout().tensor_values(tensor).start + values.start;
+                    _ = sums.split_off_mut(..sums.len() - (end - start));
+                    sums.split_off_mut(..values.len()).unwrap().into()
+                };
+                scope.spawn(move || {
+                    codec.absorb(&codec.decode(step, blocks.clone(), &result, sinks))
+                });
             }
         });
-        codec.commit(false);
-        held.copy_from_slice(next_held);
+        codec.commit();
         transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
-        transcript.extend(codec.save_state().iter());
+        transcript.extend(codec.save_state());
         transcript.extend(codec.state_digest().to_le_bytes());
     }
     Transcript { sparse_messages, rest: transcript }
@@ -210,21 +196,6 @@ fn chunks_and_threads_change_no_bits() {
         for chunk_blocks in [1, 2, 7] {
             let found = transcript(Level::chosen(), bits, chunk_blocks);
             assert!(found.rest == expected.rest, "chunks of {chunk_blocks} at {bits} bits");
-        }
-    }
-}
-
-#[test]
-fn an_owner_that_decodes_as_it_encodes_changes_no_bits() {
-    for (level, bits) in Level::available().into_iter().cycle().zip([2, 2, 1, 8, 3]) {
-        for (chunk_blocks, skew) in [(1, 0), (5, 1), (8, 0)] {
-            let mut tries = [0; 2];
-            let found = owners_transcript(level, bits, chunk_blocks, skew, Some(&mut tries));
-            assert!(
-                found == transcript(Level::chosen(), bits, chunk_blocks),
-                "{level:?} at {bits} bits"
-            );
-            assert!(0 < tries[0] && tries[0] < tries[1], "{tries:?}");
         }
     }
 }

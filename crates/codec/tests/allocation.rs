@@ -1,6 +1,6 @@
 //! A steady step allocates nothing.
 
-use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
+use ringsum_codec::{Codec, Encode, Message, OWNER, Settings, Sink, TensorSpec};
 
 #[test]
 fn a_step_allocates_nothing() {
@@ -9,6 +9,7 @@ fn a_step_allocates_nothing() {
     let blocks = 0..codec.layout().block_count();
     let gradient = vec![1.0; 3000];
     let [residual, mut staged] = [(); 2].map(|()| vec![0.0; codec.layout().buffer_len()]);
+    let [recent, mut staged_recent] = [(); 2].map(|()| vec![0; codec.layout().buffer_len()]);
     let [child, mut message] =
         [(); 2].map(|()| vec![0x40; codec.layout().result_len(blocks.clone())]);
 
@@ -18,16 +19,20 @@ fn a_step_allocates_nothing() {
             step: 0,
             blocks: blocks.clone(),
             gradients: &[Some(gradient[..].into()), None],
-            children: &[Message { extra_bits: 0, bytes: &child }],
+            children: &[Message { sender: 1, extra_bits: 0, bytes: &child }],
             residual: &residual,
             staged: &mut staged,
-            holdback: None,
+            recent: &recent,
+            staged_recent: &mut staged_recent,
+            checksum: Some(0),
+            sender: OWNER,
             extra_bits: 0,
             message: &mut message,
         };
-        codec.encode(job).unwrap();
-        codec.decode(0, blocks, &message, &mut staged);
-        codec.commit(false);
+        codec.absorb(&codec.encode(job).unwrap().findings);
+        codec.absorb(&codec.decode(0, blocks, &message, |_| Sink::discard()));
+        codec.commit();
+        codec.state_digest();
     });
     assert_eq!(allocations.count_total, 0);
 }

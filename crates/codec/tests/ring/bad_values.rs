@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use ringsum_codec::{BadValue, Cause};
 
-use crate::simulation::{Ring, Tree, awkward_tensors, tensor, tuned};
+use crate::simulation::{Ring, Tree, awkward_tensors, decode, tensor, tuned};
 
 #[test]
 fn a_nan_or_infinity_is_traced_to_its_tensor() {
@@ -43,13 +43,12 @@ fn any_bytes_decode_and_leave_a_state_that_loads() {
     for bits in [1, 2, 3, 4, 8, 32] {
         let mut codec = Ring::new(Tree::flat(1, bits), awkward_tensors(), tuned(bits, &[])).codec;
         let blocks = 0..codec.layout().block_count();
-        let mut sums = vec![0.0; codec.layout().buffer_len()];
         for step in 0..500 {
             let mut message = vec![0; codec.layout().result_len(blocks.clone())];
             random.fill_bytes(&mut message);
             codec.begin();
-            codec.decode(step, blocks.clone(), &message, &mut sums);
-            codec.commit(false);
+            decode(&codec, step, &message);
+            codec.commit();
             codec.load_state(&codec.save_state()).unwrap();
         }
     }
@@ -58,20 +57,21 @@ fn any_bytes_decode_and_leave_a_state_that_loads() {
 #[test]
 fn the_checksum_sees_any_changed_bit_and_any_moved_value() {
     let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[256]); 2], tuned(2, &[]));
-    assert_eq!(ring.codec.checksum(&ring.residuals[0]), 0);
-    let buffer = ring.gradients(|_, _| 1.0).swap_remove(0);
-    let notices = |change: &dyn Fn(&mut [f32])| {
-        let mut changed = buffer.clone();
-        change(&mut changed);
-        ring.codec.checksum(&changed) != ring.codec.checksum(&buffer)
+    assert_eq!(ring.codec.checksum_of(0..2, &ring.residuals[0], &ring.recents[0]), 0);
+    ring.gaussian_step(1.0);
+    let (residual, recent) = (&ring.residuals[0], &ring.recents[0]);
+    let intact = ring.codec.checksum_of(0..2, residual, recent);
+    let notices = |change: &dyn Fn(&mut [f32], &mut [u16])| {
+        let (mut residual, mut recent) = (residual.clone(), recent.clone());
+        change(&mut residual, &mut recent);
+        ring.codec.checksum_of(0..2, &residual, &recent) != intact
     };
-    assert!(notices(&|buffer| buffer.rotate_left(256)));
+    assert!(notices(&|it, _| it.rotate_left(256)) && notices(&|_, it| it.rotate_left(256)));
     for place in 0..512 {
         for bit in 0..32 {
-            assert!(notices(
-                &|buffer| buffer[place] = f32::from_bits(buffer[place].to_bits() ^ 1 << bit)
-            ));
+            assert!(notices(&|it, _| it[place] = f32::from_bits(it[place].to_bits() ^ 1 << bit)));
+            assert!(notices(&|_, it| it[place] ^= 1 << (bit % 16)));
         }
-        assert!((0..place).all(|other| notices(&|buffer| buffer.swap(place, other))));
+        assert!((0..place).all(|other| notices(&|it, _| it.swap(place, other))));
     }
 }

@@ -4,14 +4,25 @@ use ringsum_codec::{Codec, LEAST_EXTRA_BITS, MOST_EXTRA_BITS, TensorSpec};
 
 use crate::simulation::{awkward_tensors, tensor, tuned};
 
+fn result_len(shape: &[usize]) -> usize {
+    let codec = Codec::new(vec![tensor(shape)], tuned(2, &[]), 0);
+    codec.layout().result_len(0..codec.layout().block_count())
+}
+
 #[test]
 fn short_tensors_and_tails_cost_few_bytes() {
-    for (values, bytes) in
-        [(0, 0), (1, 4), (8, 32), (9, 18), (64, 18), (128, 34), (256, 66), (257, 70), (300, 84)]
-    {
-        let codec = Codec::new(vec![tensor(&[values])], tuned(2, &[]), 0);
-        assert_eq!(codec.layout().result_len(0..codec.layout().block_count()), bytes);
+    let lens = [0, 1, 8, 9, 64, 128, 256, 257, 4096, 4097].map(|values| result_len(&[values]));
+    assert_eq!(lens, [0, 4, 32, 7, 19, 36, 69, 74, 1059, 1066]);
+}
+
+#[test]
+fn no_shape_costs_over_a_third_of_a_bit_a_value_for_scales_and_padding() {
+    let sides = || (1..200).chain([255, 257, 1000, 16_385, 40_000]);
+    for (rows, columns) in sides().flat_map(|rows| sides().map(move |columns| (rows, columns))) {
+        let bits = (8 * result_len(&[rows, columns])) as f64 / (rows * columns) as f64;
+        assert!(rows * columns < 4096 || bits < 2.33, "{bits} at {rows} by {columns}");
     }
+    assert_eq!(result_len(&[128, 64, 3, 3]), 18 * (3 + 64 + 1024));
 }
 
 #[test]
@@ -19,23 +30,29 @@ fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
     let tensors = [None, Some(6), Some(32)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
     let codec = Codec::new(tensors.into(), tuned(2, &[]), 0);
     let lens = |extra_bits| [0, 1, 2].map(|t| codec.layout().partial_sum_len(t..t + 1, extra_bits));
-    assert_eq!([0, 1, 4].map(lens), [[66, 194, 1024], [98, 226, 1024], [194, 258, 1024]]);
+    assert_eq!([0, 1, 4].map(lens), [[69, 197, 1024], [101, 229, 1024], [197, 261, 1024]]);
 }
 
 #[test]
 fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
     let tensors = [None, Some(3)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
-    for (bits, lens) in [(2, [34, 98]), (1, [34, 98]), (32, [1024, 98])] {
+    for (bits, lens) in [(2, [37, 101]), (1, [37, 101]), (32, [1024, 101])] {
         let codec = Codec::new(tensors.to_vec(), tuned(bits, &[]), 0);
         assert_eq!([0, 1].map(|t| codec.layout().partial_sum_len(t..t + 1, -1)), lens);
     }
 }
 
 #[test]
+fn three_levels_take_five_values_to_a_byte() {
+    let codec = Codec::new(vec![tensor(&[64, 64])], tuned(2, &[("levels", "3,4,8,16,32,64")]), 0);
+    assert_eq!(codec.layout().partial_sum_len(0..1, -1), 3 + 64 + 16 * 256_usize.div_ceil(5));
+}
+
+#[test]
 fn a_tensor_above_4_gib_is_laid_out_whole() {
     let codec = Codec::new(vec![tensor(&[3, 1 << 31]), tensor(&[])], tuned(2, &[]), 0);
-    let (layout, blocks) = (codec.layout(), 3 << 23);
-    assert_eq!(layout.result_len(0..blocks + 1), blocks * 66 + 4);
+    let (layout, blocks) = (codec.layout(), 3 << 19);
+    assert_eq!(layout.result_len(0..blocks + 1), blocks * 1059 + 4);
     assert_eq!(layout.tensor_values(1), 3 << 31..(3 << 31) + 1);
     assert_eq!(layout.tensors_in(blocks - 1..blocks + 1), 0..2);
 }

@@ -2,7 +2,8 @@
 
 use crate::simulation::{Ring, Tree, awkward_tensors, tuned};
 
-fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) {
+/// Gives the sums.
+pub fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) -> Vec<f32> {
     let before = ring.residuals.clone();
     let sums = ring.step(gradients).unwrap();
     for (place, &sum) in sums.iter().enumerate() {
@@ -16,6 +17,7 @@ fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) {
         let bound = (gradients.len() + 1) as f64 * 2_f64.powi(-23) * mass;
         assert!(gap.abs() <= bound, "value {place} is off by {gap:e}, above {bound:e}");
     }
+    sums
 }
 
 #[test]

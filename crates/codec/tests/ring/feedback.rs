@@ -1,15 +1,12 @@
 //! Residuals stay bounded, and drain.
 
-use crate::simulation::{Ring, Tree, tensor, tuned};
+use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
-/// A ring in each steady state, with its usual error: one that stays as in a job's first 100 steps,
-/// and one that is well past them.
-pub fn settled(tree: Tree, bits: u8) -> [(Ring, f64); 2] {
-    [(&[("early_steps", "1000000")][..], 100), (&[], 300)].map(|(tuning, steps)| {
-        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, tuning));
-        let errors: Vec<_> = (0..steps).map(|_| ring.gaussian_step(1.0)).collect();
-        (ring, errors[steps - 50..].iter().sum::<f64>() / 50.0)
-    })
+/// A ring that is well past its early steps.
+fn settled(tree: Tree, bits: u8) -> Ring {
+    let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
+    (0..300).for_each(|_| _ = ring.gaussian_step(1.0));
+    ring
 }
 
 fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
@@ -21,19 +18,13 @@ fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
 #[test]
 fn residuals_stop_growing_at_every_width() {
     for (tree, bits) in rings_at_every_width() {
-        for (mut ring, _) in settled(tree.clone(), bits) {
-            let mut peak = || {
-                (0..300)
-                    .map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1)
-                    .fold(0.0, f64::max)
-            };
-            let (early, late) = (peak(), peak());
-            assert!(
-                late < 1.3 * early,
-                "{early} grew to {late}: {} at {bits} bits",
-                tree.workers()
-            );
-        }
+        let mut ring = settled(tree.clone(), bits);
+        let mut mean = || {
+            (0..300).map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1).sum::<f64>()
+                / 300.0
+        };
+        let (early, late) = (mean(), mean());
+        assert!(late < 1.3 * early, "{early} grew to {late}: {} at {bits} bits", tree.workers());
     }
 }
 
@@ -42,21 +33,65 @@ fn residuals_drain_to_a_hundredth_in_60_steps_of_zeros() {
     for (tree, bits) in
         rings_at_every_width().chain([(Tree::flat(64, 1), 1), (Tree::flat(256, 2), 2)])
     {
-        for (mut ring, _) in settled(tree.clone(), bits) {
-            let before = ring.residual_energy();
-            (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
-            let left = (ring.residual_energy() / before).sqrt();
-            assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
-        }
+        let mut ring = settled(tree.clone(), bits);
+        let before = ring.residual_energy();
+        (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
+        let left = (ring.residual_energy() / before).sqrt();
+        assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
     }
 }
 
 #[test]
 fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
-    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
-        (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
-        assert_eq!(ring.residual_energy(), 0.0);
-    }
+    let mut ring = settled(Tree::flat(4, 2), 2);
+    (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
+    assert_eq!(ring.residual_energy(), 0.0);
+}
+
+#[test]
+fn a_job_that_does_not_drain_keeps_its_residuals_through_zeros() {
+    let mut ring =
+        Ring::new(Tree::flat(2, 2), vec![tensor(&[300])], tuned(2, &[("drains", "off")]));
+    ring.gaussian_step(1.0);
+    let before = ring.residuals.clone();
+    assert!((0..20).all(|_| ring.gaussian_step(0.0) == 0.0) && ring.residuals == before);
+}
+
+#[test]
+fn steady_steps_repay_a_debt_of_their_own_size() {
+    let mut ring = Ring::new(Tree::flat(2, 2), vec![tensor(&[64, 64])], tuned(2, &[]));
+    let debt = ring.gradients(|_, _| 1.0).swap_remove(0);
+    ring.residuals[0].clone_from(&debt);
+    (0..3000).for_each(|_| _ = ring.gaussian_step(1.0));
+    let left: f32 = debt.iter().zip(&ring.residuals[0]).map(|(debt, now)| debt * now).sum();
+    assert!(f64::from(left) < 0.1 * energy(&debt));
+}
+
+#[test]
+fn a_debt_far_above_the_steps_is_stale_and_an_ordinary_residual_is_not() {
+    let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[64, 64])], tuned(2, &[]));
+    let mut is_stale = |size| (ring.gaussian_step(size), ring.codec.measures()[0].is_stale(16.0)).1;
+    assert_eq!(
+        [1.0, 1.0, 1e3, 1.0, 0.0, 1e3].map(&mut is_stale),
+        [false, false, false, true, false, false]
+    );
+}
+
+#[test]
+fn past_its_early_steps_a_sum_has_about_its_true_energy() {
+    let mut ring =
+        Ring::new(Tree::stars(&[(2, 1), (2, 2), (2, 2)]), vec![tensor(&[64, 64])], tuned(2, &[]));
+    let mut gain = |_| {
+        let gradients = ring.gradients(|_, _| 1.0);
+        energy(&ring.step(&gradients).unwrap()) / gradients.iter().map(|it| energy(it)).sum::<f64>()
+    };
+    let gains = Vec::from_iter((0..200).map(&mut gain));
+    assert!(
+        gains[99] > 1.5 && (0.85..1.25).contains(&gains[199]),
+        "{} and {}",
+        gains[99],
+        gains[199]
+    );
 }
 
 #[test]
@@ -70,9 +105,8 @@ fn an_uncompressed_job_delivers_a_residual_that_it_was_handed() {
 
 #[test]
 fn a_gradient_that_never_changes_is_not_hoarded() {
-    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
-        let gradients = ring.gradients(|_, _| 1.0);
-        (0..200).for_each(|_| _ = ring.step(&gradients));
-        assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
-    }
+    let mut ring = settled(Tree::flat(4, 2), 2);
+    let gradients = ring.gradients(|_, _| 1.0);
+    (0..200).for_each(|_| _ = ring.step(&gradients));
+    assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
 }

@@ -2,16 +2,13 @@
 
 mod bad_values;
 mod bias;
+mod bounds;
 mod bytes;
-mod changing;
 mod conservation;
 mod damage;
 mod error;
 mod feedback;
-mod outliers;
 mod scales;
 mod simulation;
-mod spikes;
-mod stale;
-mod widening;
+mod state;
 mod zeros;

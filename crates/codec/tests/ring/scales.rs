@@ -1,6 +1,4 @@
-//! Row and column scales, and the state that holds them.
-
-use ringsum_codec::StateError;
+//! Row and column scales put less noise on quiet values, and add none to the total.
 
 use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
@@ -30,7 +28,7 @@ fn relative_error_after(ring: &mut Ring, columns: usize, step_sizes: &[f32]) -> 
 fn small_rows_and_columns_get_noise_of_their_own_size() {
     for columns in [10, 64, 100, 256, 300] {
         let [with, without] = ["on", "off"]
-            .map(|scales| relative_error_after(&mut ring(columns, scales), columns, &[1.0; 200]));
+            .map(|scales| relative_error_after(&mut ring(columns, scales), columns, &[1.0; 20]));
         assert!(with < 0.2 && without > 0.6, "{with} and {without} at {columns} columns");
     }
 }
@@ -42,21 +40,19 @@ fn each_matrix_of_a_stack_has_scales_of_its_own() {
         let size = |place: usize| [1.0, 0.1][(place / values + place) % 2];
         let mut stack = Ring::new(Tree::flat(1, 2), vec![tensor(&[8, 128, columns])], settings());
         let mut errors = Vec::new();
-        for _ in 0..150 {
+        for _ in 0..20 {
             let gradients = stack.gradients(|_, place| size(place));
             errors = stack.errors(&gradients);
         }
         let error: f32 = (0..8 * values).map(|place| (errors[place] / size(place)).powi(2)).sum();
         assert!(error < 0.25 * (8 * values) as f32, "{error} at {columns} columns");
-        let apart = Ring::new(Tree::flat(1, 2), vec![tensor(&[128, columns]); 8], settings());
-        assert!(stack.codec.save_state().len() <= apart.codec.save_state().len());
     }
 }
 
 #[test]
 fn a_spike_or_a_new_loss_scale_does_not_upset_them() {
     let mut ring = ring(64, "on");
-    relative_error_after(&mut ring, 64, &[1.0; 200]);
+    relative_error_after(&mut ring, 64, &[1.0; 20]);
     let spike = ring.gradients(|_, place| if place % 64 == 1 { 300.0 } else { 0.0 });
     ring.step(&spike).unwrap();
     assert!(relative_error_after(&mut ring, 64, &[1.0; 40]) < 0.3);
@@ -77,7 +73,7 @@ fn worst_error(columns: usize, scales: &str, size: fn(usize, usize, usize) -> f3
 }
 
 #[test]
-fn what_they_have_learned_never_makes_a_step_much_worse() {
+fn they_never_make_a_step_much_worse() {
     fn wakes(step: usize, at: usize, quiet: f32) -> f32 {
         if step < 300 && at % 2 == 1 { quiet } else { 1.0 }
     }
@@ -115,49 +111,4 @@ fn a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column() {
             assert!(with < 1.5 * without, "{tree:?}, {columns} columns: {with} for {without}");
         }
     }
-}
-
-#[test]
-fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
-    let (mut member, mut joiner) = (ring(100, "on"), ring(100, "on"));
-    relative_error_after(&mut member, 100, &[1.0; 5]);
-    assert_ne!(joiner.codec.state_digest(), member.codec.state_digest());
-    joiner.codec.load_state(&member.codec.save_state()).unwrap();
-
-    // Whatever an aborted attempt decoded is forgotten.
-    let layout = member.codec.layout().clone();
-    let blocks = 0..layout.block_count();
-    let result = |byte| vec![byte; layout.result_len(blocks.clone())];
-    member.codec.decode(5, blocks.clone(), &result(0x41), &mut vec![0.0; layout.buffer_len()]);
-
-    let [first, second] = [member.codec, joiner.codec].map(|mut codec| {
-        let mut sums = vec![0.0; layout.buffer_len()];
-        codec.begin();
-        codec.decode(5, blocks.clone(), &result(0x3e), &mut sums);
-        codec.commit(false);
-        (sums, codec.state_digest())
-    });
-    assert!(first == second);
-}
-
-#[test]
-fn a_state_loads_into_a_job_with_other_widths() {
-    let mut saved = ring(64, "on");
-    relative_error_after(&mut saved, 64, &[1.0, 1.0, 1e3]);
-    for bits in [1, 32] {
-        let mut other = Ring::new(Tree::flat(1, bits), vec![tensor(&[512, 64])], tuned(bits, &[]));
-        other.codec.load_state(&saved.codec.save_state()).unwrap();
-        other.gaussian_step(1.0);
-        assert!(!other.codec.layout().is_flush());
-    }
-}
-
-#[test]
-fn a_foreign_or_damaged_state_is_refused_and_changes_nothing() {
-    let mut codec = ring(64, "on").codec;
-    let state = codec.save_state();
-    let foreign = ring(100, "on").codec.save_state();
-    assert!(matches!(codec.load_state(&foreign), Err(StateError::Length { .. })));
-    assert_eq!(codec.load_state(&vec![0xff; state.len()]), Err(StateError::Damaged));
-    assert_eq!(codec.save_state(), state);
 }

@@ -3,7 +3,7 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
-use ringsum_codec::{BadValue, Codec, Encode, Holdback, Message, Settings, TensorSpec};
+use ringsum_codec::{BadValue, Codec, Encode, Message, OWNER, Settings, TensorSpec};
 
 /// For each worker but the last, which is the owner, a later worker and the width sent to it.
 /// That is at most four more than the job's.
@@ -64,8 +64,21 @@ pub fn tensor(shape: &[usize]) -> TensorSpec {
 }
 
 pub fn awkward_tensors() -> Vec<TensorSpec> {
-    let shapes: [&[usize]; 10] =
-        [&[], &[0], &[3], &[40], &[100], &[257], &[9, 31], &[8, 300], &[0, 4], &[12, 8, 8]];
+    let shapes: [&[usize]; 13] = [
+        &[],
+        &[0],
+        &[3],
+        &[9],
+        &[100],
+        &[4099],
+        &[9, 31],
+        &[190, 9],
+        &[0, 4],
+        &[25, 8, 3, 3],
+        &[65, 33],
+        &[64, 65],
+        &[2, 300],
+    ];
     let exact = TensorSpec { exact: true, ..tensor(&[300]) };
     let own_width = |bits| TensorSpec { bits: Some(bits), ..tensor(&[9, 40]) };
     shapes
@@ -85,13 +98,34 @@ pub fn energy(values: &[f32]) -> f64 {
     values.iter().map(|&value| f64::from(value).powi(2)).sum()
 }
 
+/// A model-shaped buffer with a NaN for each value, and zeros between tensors.
+fn unwritten(codec: &Codec) -> Vec<f32> {
+    let mut buffer = vec![0.0; codec.layout().buffer_len()];
+    for tensor in 0..codec.layout().tensors().len() {
+        buffer[codec.layout().tensor_values(tensor)].fill(f32::NAN);
+    }
+    buffer
+}
+
+/// The sums of a whole result, in a model-shaped buffer.
+pub fn decode(codec: &Codec, step: u64, result: &[u8]) -> Vec<f32> {
+    let (layout, mut sums) = (codec.layout(), unwritten(codec));
+    let mut rest = &mut sums[..];
+    let findings = codec.decode(step, 0..layout.block_count(), result, |place| {
+        let padding = rest.len() - (layout.buffer_len() - layout.tensor_values(place.tensor).start);
+        rest.split_off_mut(..padding + place.values.len()).unwrap()[padding..].as_mut().into()
+    });
+    codec.absorb(&findings);
+    sums
+}
+
 /// Gradients, residuals and sums are all model-shaped buffers.
 pub struct Ring {
     pub codec: Codec,
     pub residuals: Vec<Vec<f32>>,
+    pub recents: Vec<Vec<u16>>,
     /// In bytes, of the last step.
     pub result_len: usize,
-    holdback: Vec<f32>,
     tree: Tree,
     step: u64,
     random: SmallRng,
@@ -101,12 +135,12 @@ impl Ring {
     pub fn new(tree: Tree, tensors: Vec<TensorSpec>, settings: Settings) -> Self {
         let codec = Codec::new(tensors, settings, 7);
         let residuals = vec![vec![0.0; codec.layout().buffer_len()]; tree.workers()];
-        let holdback = vec![0.0; codec.layout().buffer_len()];
+        let recents = vec![vec![0; codec.layout().buffer_len()]; tree.workers()];
         Self {
             codec,
             residuals,
             result_len: 0,
-            holdback,
+            recents,
             tree,
             step: 0,
             random: SmallRng::seed_from_u64(1),
@@ -129,7 +163,17 @@ impl Ring {
     /// As after a view change: each residual is now that of another position in the tree.
     pub fn change_roles(&mut self) {
         self.residuals.reverse();
-        self.holdback.fill(0.0);
+        self.recents.reverse();
+    }
+
+    /// As at a pause: each worker takes an equal part of all residuals.
+    pub fn share_residuals(&mut self) {
+        for place in 0..self.codec.layout().buffer_len() {
+            let total: f32 = self.residuals.iter().map(|residual| residual[place]).sum();
+            let share = total / self.residuals.len() as f32;
+            self.residuals.iter_mut().for_each(|residual| residual[place] = share);
+        }
+        self.recents.iter_mut().for_each(|recent| recent.fill(0));
     }
 
     /// Commits a step, and returns its sums.
@@ -138,17 +182,22 @@ impl Ring {
         let layout = self.codec.layout();
         let blocks = 0..layout.block_count();
         let owner = self.tree.workers() - 1;
-        let mut inboxes = vec![Vec::<(i8, Vec<u8>)>::new(); owner + 2];
-        let mut staged = vec![vec![f32::NAN; layout.buffer_len()]; owner + 1];
-        let mut holdback = vec![0.0; layout.buffer_len()];
+        let mut inboxes = vec![Vec::<(u32, i8, Vec<u8>)>::new(); owner + 2];
+        let mut staged = vec![unwritten(&self.codec); owner + 1];
+        let mut recents = vec![vec![u16::MAX; layout.buffer_len()]; owner + 1];
         for worker in 0..=owner {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
             let extra_bits = bits as i8 - result.1 as i8;
             let tensors = layout.tensors_in(blocks.clone());
             let tensors = tensors.map(|t| Some(gradients[worker][layout.tensor_values(t)].into()));
-            let children =
-                inboxes[worker].iter().map(|(bits, bytes)| Message { extra_bits: *bits, bytes });
+            let children = inboxes[worker].iter();
+            let children = children.map(|&(sender, extra_bits, ref bytes)| Message {
+                sender,
+                extra_bits,
+                bytes,
+            });
+            let sender = if worker == owner { OWNER } else { worker as u32 + 1 };
             let mut message = vec![0xaa; layout.partial_sum_len(blocks.clone(), extra_bits)];
             let encoded = self.codec.encode(Encode {
                 step: self.step,
@@ -156,20 +205,21 @@ impl Ring {
                 gradients: &tensors.collect::<Vec<_>>(),
                 children: &children.collect::<Vec<_>>(),
                 residual: &self.residuals[worker],
+                recent: &self.recents[worker],
+                checksum: None,
                 staged: &mut staged[worker],
-                holdback: (worker == owner && owner > 0)
-                    .then_some(Holdback { held: &self.holdback, staged: &mut holdback }),
+                staged_recent: &mut recents[worker],
+                sender,
                 extra_bits,
                 message: &mut message,
             })?;
-            inboxes[parent].push((extra_bits, encoded.sparse.unwrap_or(message)));
+            self.codec.absorb(&encoded.findings);
+            inboxes[parent].push((sender, extra_bits, encoded.sparse.unwrap_or(message)));
         }
-        let mut sums = vec![f32::NAN; layout.buffer_len()];
-        self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
-        self.result_len = inboxes[owner + 1][0].1.len();
-        self.codec.commit(false);
-        self.residuals = staged;
-        self.holdback = holdback;
+        let result = &inboxes[owner + 1][0].2;
+        let sums = decode(&self.codec, self.step, result);
+        self.codec.commit();
+        (self.residuals, self.recents, self.result_len) = (staged, recents, result.len());
         self.step += 1;
         Ok(sums)
     }

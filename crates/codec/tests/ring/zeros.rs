@@ -1,6 +1,6 @@
 //! A value that is zero on every worker sums to exactly zero, for few bytes and with no bias.
 
-use crate::simulation::{Ring, Tree, awkward_tensors, energy, tensor, tuned};
+use crate::simulation::{Ring, Tree, awkward_tensors, decode, energy, tensor, tuned};
 
 /// Whether a place is among `percent` in a hundred, which are scattered at random.
 fn is_among(place: usize, percent: u64) -> bool {
@@ -12,7 +12,6 @@ fn zeros_in_any_places_sum_to_zero_and_their_residuals_wait() {
     for (bits, size) in [(1, 1.0), (2, 1.0), (2, 1e-30), (2, 1e25), (5, 1.0), (32, 1.0)] {
         let mut ring = Ring::new(Tree::flat(4, bits), awkward_tensors(), tuned(bits, &[]));
         (0..110).for_each(|_| _ = ring.gaussian_step(size));
-        // Rises and falls bring outliers, and flushes at both widths.
         for (step, factor) in
             [1.0, 1.0, 12.0, 1.0, 1e6, 1.0, 1e-5, 1e-5, 1.0].repeat(5).iter().enumerate()
         {
@@ -36,9 +35,8 @@ fn zeros_in_any_places_sum_to_zero_and_their_residuals_wait() {
 fn the_values_between_zeros_have_no_bias_and_no_more_error() {
     let mut error_without_zeros = None;
     for percent in [0, 20, 55, 90] {
-        // Scales would learn this one gradient by heart, where a column has few live values.
-        let settings = tuned(2, &[("feedback", "0"), ("row_column_scales", "off")]);
-        let mut ring = Ring::new(Tree::flat(3, 2), vec![tensor(&[10, 300])], settings);
+        let settings = tuned(2, &[("feedback", "0")]);
+        let mut ring = Ring::new(Tree::flat(3, 2), vec![tensor(&[30, 100])], settings);
         let gradients = ring.gradients(|w, at| f32::from(!is_among(at + w / 2 * 7, percent)));
         let (mut total, mut error) = (vec![0.0; gradients[0].len()], 0.0);
         for _ in 0..2000 {
@@ -82,15 +80,42 @@ fn a_pruning_mask_costs_about_a_bit_a_value_at_most_and_nothing_if_it_is_sparse_
 }
 
 #[test]
+fn the_rare_rows_of_a_table_are_cheap_and_nearly_exact_from_the_first_step() {
+    for columns in [16, 64, 100, 768] {
+        let is_idle = |row: usize, _| !is_among(row, 2);
+        let bytes = bytes_of_result(columns, is_idle);
+        assert!(bytes < 0.2, "{bytes} at {columns} columns");
+        let settings = tuned(2, &[("early_steps", "0")]);
+        let mut ring = Ring::new(Tree::flat(4, 2), vec![tensor(&[400, columns])], settings);
+        let gradients = ring.gradients(|_, at| f32::from(!is_idle(at / columns, 0)));
+        assert!(energy(&ring.errors(&gradients)) < 0.002 * energy(&gradients[0]));
+    }
+}
+
+#[test]
+fn zeros_in_runs_and_triangles_are_decoded_where_they_were() {
+    let patterns: [fn(usize, usize) -> bool; 4] =
+        [|r, c| c > r, |r, c| (r + c) / 7 % 2 == 0, |r, c| r != c, |r, c| r % 3 == 0 || c % 5 == 0];
+    for is_zero in patterns {
+        for columns in [9, 33, 64, 130] {
+            let mut ring =
+                Ring::new(Tree::flat(2, 2), vec![tensor(&[200, columns])], tuned(2, &[]));
+            let gradients = ring.gradients(|_, at| f32::from(!is_zero(at / columns, at % columns)));
+            let sums = ring.step(&gradients).unwrap();
+            assert!(sums.iter().zip(&gradients[0]).all(|(&a, &b)| (a == 0.0) == (b == 0.0)));
+        }
+    }
+}
+
+#[test]
 fn any_bytes_decode_as_a_sparse_message() {
     let mut ring = Ring::new(Tree::flat(1, 2), awkward_tensors(), tuned(2, &[]));
-    let (blocks, len) = (ring.codec.layout().block_count(), ring.codec.layout().buffer_len());
     for trial in 0..3000_usize {
         let noise =
             (0..trial).map(|at| xxhash_rust::xxh3::xxh3_64(&(trial << 16 | at).to_le_bytes()));
         let bytes =
             Vec::from_iter([trial as u8, 0, 0, 0].into_iter().chain(noise.map(|n| n as u8)));
         ring.codec.begin();
-        ring.codec.decode(0, 0..blocks, &bytes, &mut vec![0.0; len]);
+        decode(&ring.codec, 0, &bytes);
     }
 }

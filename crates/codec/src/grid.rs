@@ -5,7 +5,6 @@
 //! fill a byte, for example. Each lane strings its symbols together, first lowest. The strings go
 //! out a 32-bit word of every lane at a time, and what is left of them a bit of every lane at a time.
 
-use crate::bits::ones;
 use crate::simd::{LANES, Line, Vector, inlined};
 
 /// Adding this rounds a small float to a whole number, and leaves that in the sum's lowest bits.
@@ -71,7 +70,7 @@ impl Grid {
             let [inverse, top, most, rounder, zero] =
                 [inverse, self.top(), 2.0 * self.top(), ROUNDER, 0.0]
                     .map(inlined!(|x| V::splat(x)));
-            let (mut overlaps, mut strings) = ([zero; 2], Packer::<V>::new(packed));
+            let (mut overlaps, mut strings) = ([zero; 2], Packer::<V>::new(packed, self.bits));
             // Gives the code plus `ROUNDER`.
             let mut quantize = inlined!(|Line(values): &Line| {
                 let values = V::load(values);
@@ -82,7 +81,7 @@ impl Grid {
             });
             if self.digits == 1 {
                 for line in values {
-                    strings.push(quantize(line), self.bits);
+                    strings.push(quantize(line));
                 }
             } else {
                 for lines in values.chunks(self.digits) {
@@ -90,7 +89,7 @@ impl Grid {
                     for line in lines.iter().rev() {
                         symbol = symbol.mul_add(base, quantize(line).sub(rounder));
                     }
-                    strings.push(symbol.add(rounder), self.bits);
+                    strings.push(symbol.add(rounder));
                 }
             }
             strings.finish();
@@ -103,16 +102,21 @@ impl Grid {
     pub fn unpack<V: Vector>(&self, packed: &[u8], levels: &mut [Line]) {
         V::call(inlined!(move || {
             let (top, rounder) = (V::splat(self.top()), V::splat(ROUNDER));
-            let mut strings = Unpacker::<V>::new(packed);
+            let mut strings = Unpacker::<V>::new(packed, self.bits);
             if self.digits == 1 {
+                let levels = match self.bits {
+                    1 => strings.take_words::<32>(levels, top),
+                    2 => strings.take_words::<16>(levels, top),
+                    _ => levels,
+                };
                 for line in levels {
-                    line.0 = strings.take(self.bits).sub(top).to_array();
+                    line.0 = strings.take().sub(top).to_array();
                 }
                 return;
             }
             let base = f32::from(self.levels);
             for lines in levels.chunks_mut(self.digits) {
-                let mut symbol = strings.take(self.bits);
+                let mut symbol = strings.take();
                 for line in lines {
                     let centred = symbol.sub(top);
                     symbol = centred.mul_add(V::splat(1.0 / base), rounder).sub(rounder);
@@ -126,20 +130,23 @@ impl Grid {
 /// Writes each lane's string.
 struct Packer<'a, V> {
     bytes: &'a mut [u8],
+    /// Of a symbol.
+    bits: u32,
     word: V,
     filled: u32,
 }
 
 impl<'a, V: Vector> Packer<'a, V> {
     #[inline(always)]
-    fn new(bytes: &'a mut [u8]) -> Self {
-        Self { bytes, word: V::splat_bits(0), filled: 0 }
+    fn new(bytes: &'a mut [u8], bits: u32) -> Self {
+        Self { bytes, bits, word: V::splat_bits(0), filled: 0 }
     }
 
     /// Takes the lowest `bits` of each lane.
     #[inline(always)]
-    fn push(&mut self, rounded: V, bits: u32) {
-        let symbols = rounded.and(V::splat_bits(ones(bits as usize) as u32));
+    fn push(&mut self, rounded: V) {
+        let bits = self.bits;
+        let symbols = rounded.and(V::splat_bits((1 << bits) - 1));
         self.word = self.word.or(symbols.shift_left(self.filled));
         self.filled += bits;
         if self.filled >= WORD_BITS {
@@ -163,20 +170,22 @@ impl<'a, V: Vector> Packer<'a, V> {
 /// Reads each lane's string.
 struct Unpacker<'a, V> {
     bytes: &'a [u8],
+    /// Of a symbol.
+    bits: u32,
     word: V,
     left: u32,
 }
 
 impl<'a, V: Vector> Unpacker<'a, V> {
     #[inline(always)]
-    fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, word: V::splat_bits(0), left: 0 }
+    fn new(bytes: &'a [u8], bits: u32) -> Self {
+        Self { bytes, bits, word: V::splat_bits(0), left: 0 }
     }
 
     /// The next symbols, as floats.
     #[inline(always)]
-    fn take(&mut self, bits: u32) -> V {
-        let mut symbols = self.word;
+    fn take(&mut self) -> V {
+        let (mut symbols, bits) = (self.word, self.bits);
         if self.left < bits {
             let next = self.next_word();
             symbols = symbols.or(next.shift_left(self.left));
@@ -186,8 +195,20 @@ impl<'a, V: Vector> Unpacker<'a, V> {
             self.word = self.word.shift_right(bits);
         }
         self.left -= bits;
-        let rounder = V::splat(ROUNDER);
-        symbols.and(V::splat_bits(ones(bits as usize) as u32)).or(rounder).sub(rounder)
+        lowest(symbols, bits)
+    }
+
+    /// A faster way to take whole words of `N` codes, less `top`. Gives the lines that are left.
+    #[inline(always)]
+    fn take_words<'b, const N: usize>(&mut self, lines: &'b mut [Line], top: V) -> &'b mut [Line] {
+        let ((words, rest), bits) = (lines.as_chunks_mut::<N>(), WORD_BITS / N as u32);
+        for lines in words {
+            let word = self.next_word();
+            for i in 0..N {
+                lines[i].0 = lowest(word.shift_right(i as u32 * bits), bits).sub(top).to_array();
+            }
+        }
+        rest
     }
 
     #[inline(always)]
@@ -202,4 +223,10 @@ impl<'a, V: Vector> Unpacker<'a, V> {
         }
         word
     }
+}
+
+/// The lowest `bits` of each lane, as a float.
+#[inline(always)]
+fn lowest<V: Vector>(lanes: V, bits: u32) -> V {
+    lanes.and(V::splat_bits((1 << bits) - 1)).or(V::splat(ROUNDER)).sub(V::splat(ROUNDER))
 }

@@ -52,8 +52,7 @@ impl Kernel for Hop<'_, '_, '_> {
                 (rule.terms(owed.recent_energy.into(), debt), input_energy.sqrt());
             if rule.may_hold_back() {
                 let holds = overlap::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
-                terms.holdback =
-                    rule.holdback(terms, codec.noise(), holds, their_error / input_energy);
+                terms = rule.hold_back(terms, codec.noise(), holds, their_error / input_energy);
             }
             pay::<V>(job.scratch, mask, size, terms, rule.memory);
             codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
@@ -65,7 +64,7 @@ impl Kernel for Hop<'_, '_, '_> {
             *has_sent = true;
             measure.input_energy += input_energy;
             measure.error_energy += error;
-            measure.held_error += 2.0 * terms.holdback.unwrap_or(0.0) * their_error;
+            measure.held_error += 2.0 * terms.holdback * their_error;
             measure.added_energy += sent_energy - input_energy;
         }
         job.finish()
@@ -145,16 +144,18 @@ fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f
 #[inline(always)]
 fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, memory: f32) {
     let (per_size, of_residual) = (Factor::new(1.0 / size), Factor::new(terms.of_residual / size));
-    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback.unwrap_or(0.0) as f32);
+    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback as f32);
+    let released =
+        if terms.release > 0.0 { (terms.release / terms.of_residual) as f32 } else { 0.0 };
     V::call(inlined!(move || {
         let Scratch { input, balances: Balances { residual, recent }, work } = scratch;
         for row in 0..mask.height() {
             let (input, old) = (per_size.times(get::<V>(input, row)), get::<V>(recent, row));
             let repaid = of_residual.times(only(get(residual, row), mask.rows[row]));
-            let (slow, live) = (plus(repaid, -holdback, input), only(old, mask.rows[row]));
-            set(&mut work.tile, row, plus(plus(input, 1.0, slow), of_recent, live));
-            let kept = plus(old, memory - 1.0, live);
-            set(recent, row, if terms.holdback.is_some() { plus(kept, 1.0, slow) } else { kept });
+            let live = only(old, mask.rows[row]);
+            set(&mut work.tile, row, plus(plus(repaid, 1.0 - holdback, input), of_recent, live));
+            let kept = plus(plus(old, memory - 1.0, live), -holdback, input);
+            set(recent, row, plus(kept, released, repaid));
         }
     }));
 }

@@ -43,6 +43,7 @@ mod grid;
 mod header;
 mod hop;
 mod job;
+mod ladder;
 mod layout;
 mod mask;
 mod mask_code;

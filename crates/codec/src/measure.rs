@@ -27,13 +27,6 @@ pub struct Measure {
 }
 
 impl Measure {
-    /// Whether the residual has over so many times the norm of the input, where there is one.
-    /// Steps of this size will hardly repay it.
-    pub fn is_stale(&self, stale_above: f32) -> bool {
-        let most = f64::from(stale_above).powi(2) * self.input_energy;
-        self.input_energy > 0.0 && self.residual_energy - self.waiting_energy > most
-    }
-
     pub(crate) fn add(&mut self, part: &Self) {
         self.error_energy += part.error_energy;
         self.held_error += part.held_error;

@@ -59,19 +59,24 @@ pub fn rotate<V: Vector, const UNDOES: bool, const N: usize>(
         return V::call(inlined!(move || rotate_short::<V, UNDOES>(&mut tile[..len], key)));
     }
     V::call(inlined!(move || {
-        let groups = len.div_ceil(GROUP);
+        let (tile, len, key, ahead, groups) = (tile, len, key, ahead, len.div_ceil(GROUP));
         let spread = (groups..).find(|&stride| gcd(stride, len) == 1).expect("there are primes");
         for pass in 0..PASSES {
             let pass = in_order::<UNDOES>(pass, PASSES);
             let stride = if pass == 1 { spread } else { 1 };
+            let mut offsets = [0; GROUP];
+            for i in 1..GROUP {
+                offsets[i] = wrap(offsets[i - 1] + stride as u16, len);
+            }
             for group in 0..groups {
                 let group = in_order::<UNDOES>(group, groups);
-                let mut next = group * GROUP * stride % len;
-                let mut places = [0_u8; GROUP];
-                for place in &mut places {
-                    *place = next as u8;
-                    next = (next + stride).min((next + stride).wrapping_sub(len));
+                let (first, mut places) =
+                    (((group * GROUP * stride) as u32 % len as u32) as u16, [0; GROUP]);
+                for i in 0..GROUP {
+                    places[i] = wrap(first + offsets[i], len) as u8;
                 }
+                // Left to itself, the compiler works out each place apart.
+                let places = std::hint::black_box(&places);
                 let signs = signs(key, pass * GROUP + group);
                 let mut vectors = [V::splat(0.0); GROUP];
                 each!(|i| vectors[i] = V::load(&tile[usize::from(places[i])].0));
@@ -152,6 +157,12 @@ fn signs(key: Key, draw: usize) -> &'static [[f32; LANES]] {
 #[inline(always)]
 fn in_order<const BACKWARDS: bool>(index: usize, count: usize) -> usize {
     if BACKWARDS { count - 1 - index } else { index }
+}
+
+/// For a `place` below twice `len`.
+#[inline(always)]
+fn wrap(place: u16, len: usize) -> u16 {
+    place.min(place.wrapping_sub(len as u16))
 }
 
 fn gcd(a: usize, b: usize) -> usize {

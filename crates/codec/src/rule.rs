@@ -40,8 +40,11 @@ pub struct Rule {
 pub struct Terms {
     pub of_recent: f64,
     pub of_residual: f64,
-    /// Of the input. If there is any, `recent` leaves it and the repayment out: it would take them back.
-    pub holdback: Option<f64>,
+    /// Of the input.
+    pub holdback: f64,
+    /// The part of `of_residual` that returns earlier holdbacks. `recent` leaves out that and the
+    /// holdback, or it would undo both within a few steps.
+    pub release: f64,
 }
 
 impl Rule {
@@ -63,7 +66,7 @@ impl Rule {
     pub fn terms(self, recent: f64, residual: f64) -> Terms {
         let pay = |energy: f64, most: f64| most.min(self.noise / energy);
         let (of_recent, of_residual) = (pay(recent, self.feedback), pay(residual, self.repayment));
-        Terms { of_recent, of_residual, holdback: None }
+        Terms { of_recent, of_residual, holdback: 0.0, release: 0.0 }
     }
 
     pub fn may_hold_back(self) -> bool {
@@ -72,13 +75,19 @@ impl Rule {
 
     /// For a tile that is quantized with this `noise`, which a sparse one has less of than its hop.
     /// The residual `holds` the input so many times, and this share of the input's energy is `error`.
-    pub fn holdback(self, terms: Terms, noise: f64, holds: f64, error: f64) -> Option<f64> {
-        let usual = if self.is_early { 0.0 } else { terms.of_residual / self.repayment };
-        let noisy = (error - NOISY.start) / (NOISY.end - NOISY.start);
-        let part = if noise < COARSE_NOISE { usual.max(noisy.min(1.0)) } else { usual };
+    pub fn hold_back(self, terms: Terms, noise: f64, holds: f64, error: f64) -> Terms {
+        // It fades out beside a large residual, which may be a spike's.
+        let usual =
+            if self.is_early { 0.0 } else { (2.0 - self.repayment / terms.of_residual).max(0.0) };
+        let noisy = ((error - NOISY.start) / (NOISY.end - NOISY.start)).clamp(0.0, 1.0);
+        let noisy = if noise < COARSE_NOISE { noisy } else { 0.0 };
         let full = 1.0 - (1.0 + (self.shrink * noise).min(MOST_ERROR)).sqrt().recip();
         let fullness = (holds / MOST_HELD).clamp(0.0, 1.0);
-        let room = 1.0 - fullness * fullness;
-        (part > 0.0).then_some(full * part * room)
+        let holdback = full * usual.max(noisy) * (1.0 - fullness * fullness);
+        Terms {
+            holdback,
+            release: (usual * self.repayment).max(noisy * terms.of_residual),
+            ..terms
+        }
     }
 }

@@ -8,21 +8,12 @@ use bytemuck::Zeroable;
 
 use crate::bits::places;
 use crate::energy::Squares;
+use crate::ladder::{LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose};
 use crate::mask::Mask;
 use crate::memory::{Row, get, only, set, times};
 use crate::simd::{Line, Vector, inlined, unrolled};
 use crate::tiling::{ACROSS, SIDE, Tile};
 
-/// The scale of code `k` is `2^(-k²/28)`, so they lie closest near the largest.
-const SCALES: [f32; 16] = [
-    1.0, 0.97555, 0.90572, 0.80028, 0.67295, 0.53855, 0.41017, 0.2973, 0.20508, 0.13464, 0.084119,
-    0.050017, 0.028304, 0.015243, 0.0078125, 0.0038107,
-];
-/// The energies, relative to the largest, below which the next code is nearer.
-const LIMITS: [f32; 15] = [
-    0.98363, 0.86197, 0.66194, 0.44545, 0.26269, 0.13575, 0.061477, 0.024397, 0.0084845, 0.0025857,
-    6.9053e-4, 1.6161e-4, 3.3143e-5, 5.9563e-6, 9.3806e-7,
-];
 /// Rows or columns with fewer live values than this, on average, have no scales.
 const LEAST_VALUES: usize = 8;
 /// Scattered zeros escape the inequality. Scales that would multiply the noise by more are not used.
@@ -53,22 +44,33 @@ impl Scaled {
 
     /// In bytes.
     pub fn len(self) -> usize {
-        (self.columns.count_ones() + self.rows.count_ones()).div_ceil(2) as usize
+        match (self.columns.count_ones() + self.rows.count_ones()) as usize {
+            0 => 0,
+            scales => (2 * LADDER_BITS + RUNG_BITS * scales).div_ceil(8),
+        }
     }
 
-    /// Places in [`Codes`].
+    #[inline(always)]
+    fn are_all(self) -> bool {
+        self.columns & self.rows == u64::MAX
+    }
+
+    /// Among the rungs of [`Codes`].
     #[inline(always)]
     fn places(self) -> impl Iterator<Item = usize> {
         places(self.columns).chain(places(self.rows).map(|row| SIDE + row))
     }
 }
 
-/// The columns' and then the rows'. A side that has no scales has codes of 0.
+/// A tile's scales. The columns' come first, and then the rows'. A side that has none is on the top rung.
 #[derive(Clone, Copy)]
-pub struct Codes([u8; 2 * SIDE]);
+pub struct Codes {
+    ladders: [u8; 2],
+    rungs: [u8; 2 * SIDE],
+}
 
 impl Codes {
-    const EVEN: Self = Self([0; _]);
+    const EVEN: Self = Self { ladders: [0; _], rungs: [0; _] };
 
     /// Divides a tile of about unit energy by its scales. Gives those, and the energy that it has then.
     #[inline(always)]
@@ -78,21 +80,25 @@ impl Codes {
             for row in 0..mask.height() {
                 columns.add(get(tile, row));
             }
-            let mut lines = [Line::zeroed(); ACROSS];
-            set(&mut lines, 0, columns.0);
-            choose(bytemuck::cast_ref(&lines), scaled.columns, &mut codes.0[..SIDE]);
+            if scaled.columns != 0 {
+                let mut lines = [Line::zeroed(); ACROSS];
+                set(&mut lines, 0, columns.0);
+                codes.ladders[0] = choose(bytemuck::cast_ref(&lines), &mut codes.rungs[..SIDE]);
+            }
 
-            let (inverses, mut rows) = (codes.columns::<V>(&INVERSES), [0.0; SIDE]);
+            let (inverses, mut rows) = (codes.columns::<V>(&codes.ladder(0).inverses), [0.0; SIDE]);
             for row in 0..mask.height() {
                 let mut squares = Squares::new();
                 squares.add(product(get(tile, row), inverses));
                 rows[row] = squares.total();
             }
-            choose(&rows, scaled.rows, &mut codes.0[SIDE..]);
+            if scaled.rows != 0 {
+                codes.ladders[1] = choose(&rows, &mut codes.rungs[SIDE..]);
+            }
 
-            let mut energy = 0.0;
+            let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
             for row in 0..mask.height() {
-                energy += rows[row] * codes.row(row, &INVERSES) * codes.row(row, &INVERSES);
+                energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
             }
             if mask.is_scattered()
                 && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
@@ -100,7 +106,7 @@ impl Codes {
                 return (Self::EVEN, columns.total());
             }
             for row in 0..mask.height() {
-                let divided = times(product(get(tile, row), inverses), codes.row(row, &INVERSES));
+                let divided = times(product(get(tile, row), inverses), codes.row(row, by_row));
                 set(tile, row, divided);
             }
             (codes, energy)
@@ -115,91 +121,80 @@ impl Codes {
         (mask, height): (&Mask, usize),
         mut each: impl FnMut(usize, Row<V>),
     ) {
-        let columns = self.columns::<V>(&SCALES);
+        let columns = self.columns::<V>(&self.ladder(0).scales);
         for row in 0..height {
             let values = only(get(tile, row), mask.rows[row]);
-            each(row, times(product(values, columns), self.row(row, &SCALES)));
+            each(row, times(product(values, columns), self.row(row, &self.ladder(1).scales)));
         }
     }
 
+    /// A byte for the ladders, and then the rungs that are sent.
     #[inline(always)]
     pub fn write(&self, scaled: Scaled, bytes: &mut [u8]) {
-        let mut sent = self.0;
-        if scaled.columns & scaled.rows != u64::MAX {
-            sent = Self::EVEN.0;
-            scaled.places().enumerate().for_each(|(index, place)| sent[index] = self.0[place]);
+        let Some((ladders, bytes)) = bytes.split_first_mut() else { return };
+        *ladders = self.ladders[0] | self.ladders[1] << LADDER_BITS;
+        let (mut sent, mut packed) = (self.rungs, [[0; RUNG_BITS]; 2 * SIDE / 8]);
+        if !scaled.are_all() {
+            sent.fill(0);
+            scaled.places().enumerate().for_each(|(index, place)| sent[index] = self.rungs[place]);
         }
-        for (byte, [low, high]) in bytes[..scaled.len()].iter_mut().zip(sent.as_chunks().0) {
-            *byte = low | high << 4;
+        for (packed, rungs) in packed.iter_mut().zip(sent.as_chunks::<8>().0) {
+            let word =
+                rungs.iter().rev().fold(0, |word, &rung| word << RUNG_BITS | u32::from(rung));
+            packed.copy_from_slice(&word.to_le_bytes()[..RUNG_BITS]);
         }
+        bytes.copy_from_slice(&packed.as_flattened()[..bytes.len()]);
     }
 
     #[inline(always)]
     pub fn read(scaled: Scaled, bytes: &[u8]) -> Self {
-        let mut sent = Self::EVEN;
-        for (byte, pair) in bytes[..scaled.len()].iter().zip(sent.0.as_chunks_mut().0) {
-            *pair = [byte & 15, byte >> 4];
+        let Some((ladders, bytes)) = bytes.split_first() else { return Self::EVEN };
+        let (mut sent, mut packed) = ([0; 2 * SIDE], [[0; RUNG_BITS]; 2 * SIDE / 8]);
+        packed.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+        for ([a, b, c], rungs) in packed.into_iter().zip(sent.as_chunks_mut::<8>().0) {
+            // Spreads eight rungs out, each to a byte of its own.
+            let mut word = u64::from(u32::from_le_bytes([a, b, c, 0]));
+            word = (word | word << 20) & 0x0000_0fff_0000_0fff;
+            word = (word | word << 10) & 0x003f_003f_003f_003f;
+            *rungs = ((word | word << 5) & 0x0707_0707_0707_0707).to_le_bytes();
         }
-        if scaled.columns & scaled.rows == u64::MAX {
-            return sent;
+        let mut codes = Self { ladders: [*ladders, ladders >> LADDER_BITS], rungs: sent };
+        if !scaled.are_all() {
+            codes.rungs.fill(0);
+            scaled.places().enumerate().for_each(|(index, place)| codes.rungs[place] = sent[index]);
         }
-        let mut codes = Self::EVEN;
-        scaled.places().enumerate().for_each(|(index, place)| codes.0[place] = sent.0[index]);
         codes
     }
 
     #[inline(always)]
-    fn columns<V: Vector>(&self, table: &[f32; 16]) -> Row<V> {
+    fn ladder(&self, side: usize) -> &'static Ladder {
+        &LADDERS[usize::from(self.ladders[side]) % LADDERS.len()]
+    }
+
+    #[inline(always)]
+    fn columns<V: Vector>(&self, table: &[f32; RUNGS]) -> Row<V> {
         let mut lines = [Line::zeroed(); ACROSS];
         let values: &mut [f32; SIDE] = bytemuck::cast_mut(&mut lines);
         for column in 0..SIDE {
-            values[column] = table[usize::from(self.0[column] & 15)];
+            values[column] = table[usize::from(self.rungs[column]) % RUNGS];
         }
         get(&lines, 0)
     }
 
     #[inline(always)]
-    fn row(&self, row: usize, table: &[f32; 16]) -> f32 {
-        table[usize::from(self.0[SIDE + row] & 15)]
+    fn row(&self, row: usize, table: &[f32; RUNGS]) -> f32 {
+        table[usize::from(self.rungs[SIDE + row]) % RUNGS]
     }
 
     /// Of the live values' scales: what they multiply evenly spread noise by.
     #[inline(always)]
     fn mean_square<V: Vector>(&self, mask: &Mask) -> f32 {
-        let (columns, mut squares) = (self.columns::<V>(&SCALES), Squares::new());
+        let (columns, mut squares) = (self.columns::<V>(&self.ladder(0).scales), Squares::new());
         for row in 0..mask.height() {
-            squares.add(times(only(columns, mask.rows[row]), self.row(row, &SCALES)));
+            squares
+                .add(times(only(columns, mask.rows[row]), self.row(row, &self.ladder(1).scales)));
         }
         squares.total() / mask.count as f32
-    }
-}
-
-const INVERSES: [f32; 16] = {
-    let (mut inverses, mut code) = (SCALES, 0);
-    while code < inverses.len() {
-        inverses[code] = 1.0 / SCALES[code];
-        code += 1;
-    }
-    inverses
-};
-
-/// The codes of those `energies` that are `sent`.
-#[inline(always)]
-fn choose(energies: &[f32; SIDE], sent: u64, codes: &mut [u8]) {
-    if sent == 0 {
-        return;
-    }
-    let (mut most, mut counts) = (0, [0_u32; SIDE]);
-    for energy in energies {
-        most = energy.to_bits().max(most);
-    }
-    for limit in LIMITS {
-        for i in 0..SIDE {
-            counts[i] += u32::from(energies[i] < limit * f32::from_bits(most));
-        }
-    }
-    for i in 0..SIDE {
-        codes[i] = counts[i] as u8;
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Settings {
     pub row_column_scales: bool,
     /// Whether eight steps of zeros are followed by one that delivers the residuals.
     pub drains: bool,
-    /// A residual with this many times the norm of its input is stale: see [`crate::Measure::is_stale`].
+    /// A residual with this many times the norm of its input is written off: see `docs/conservation.md`.
     pub stale_above: f32,
 }
 

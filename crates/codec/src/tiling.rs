@@ -14,7 +14,7 @@ pub const ACROSS: usize = SIDE / LANES;
 /// The most values in a block.
 pub const MOST_BLOCK_LEN: usize = 1 << 20;
 
-/// A matrix with fewer rows is taken for a vector: scales for its columns would cost over a sixth
+/// A matrix with fewer rows is taken for a vector: scales for its columns would cost over an eighth
 /// of a bit a value.
 const LEAST_ROWS: usize = 24;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.

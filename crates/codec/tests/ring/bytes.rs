@@ -12,17 +12,17 @@ fn result_len(shape: &[usize]) -> usize {
 #[test]
 fn short_tensors_and_tails_cost_few_bytes() {
     let lens = [0, 1, 8, 9, 64, 128, 256, 257, 4096, 4097].map(|values| result_len(&[values]));
-    assert_eq!(lens, [0, 4, 32, 7, 19, 36, 69, 74, 1059, 1066]);
+    assert_eq!(lens, [0, 4, 32, 7, 19, 37, 70, 74, 1052, 1059]);
 }
 
 #[test]
-fn no_shape_costs_over_a_third_of_a_bit_a_value_for_scales_and_padding() {
+fn no_shape_costs_over_a_quarter_of_a_bit_a_value_for_scales_and_padding() {
     let sides = || (1..200).chain([255, 257, 1000, 16_385, 40_000]);
     for (rows, columns) in sides().flat_map(|rows| sides().map(move |columns| (rows, columns))) {
         let bits = (8 * result_len(&[rows, columns])) as f64 / (rows * columns) as f64;
-        assert!(rows * columns < 4096 || bits < 2.33, "{bits} at {rows} by {columns}");
+        assert!(rows * columns < 4096 || bits < 2.25, "{bits} at {rows} by {columns}");
     }
-    assert_eq!(result_len(&[128, 64, 3, 3]), 18 * (3 + 64 + 1024));
+    assert_eq!(result_len(&[128, 64, 3, 3]), 18 * (3 + 49 + 1024));
 }
 
 #[test]
@@ -30,13 +30,13 @@ fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
     let tensors = [None, Some(6), Some(32)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
     let codec = Codec::new(tensors.into(), tuned(2, &[]), 0);
     let lens = |extra_bits| [0, 1, 2].map(|t| codec.layout().partial_sum_len(t..t + 1, extra_bits));
-    assert_eq!([0, 1, 4].map(lens), [[69, 197, 1024], [101, 229, 1024], [197, 261, 1024]]);
+    assert_eq!([0, 1, 4].map(lens), [[70, 198, 1024], [102, 230, 1024], [198, 262, 1024]]);
 }
 
 #[test]
 fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
     let tensors = [None, Some(3)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
-    for (bits, lens) in [(2, [37, 101]), (1, [37, 101]), (32, [1024, 101])] {
+    for (bits, lens) in [(2, [38, 102]), (1, [38, 102]), (32, [1024, 102])] {
         let codec = Codec::new(tensors.to_vec(), tuned(bits, &[]), 0);
         assert_eq!([0, 1].map(|t| codec.layout().partial_sum_len(t..t + 1, -1)), lens);
     }
@@ -45,14 +45,14 @@ fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
 #[test]
 fn three_levels_take_five_values_to_a_byte() {
     let codec = Codec::new(vec![tensor(&[64, 64])], tuned(2, &[("levels", "3,4,8,16,32,64")]), 0);
-    assert_eq!(codec.layout().partial_sum_len(0..1, -1), 3 + 64 + 16 * 256_usize.div_ceil(5));
+    assert_eq!(codec.layout().partial_sum_len(0..1, -1), 3 + 49 + 16 * 256_usize.div_ceil(5));
 }
 
 #[test]
 fn a_tensor_above_4_gib_is_laid_out_whole() {
     let codec = Codec::new(vec![tensor(&[3, 1 << 31]), tensor(&[])], tuned(2, &[]), 0);
     let (layout, blocks) = (codec.layout(), 3 << 19);
-    assert_eq!(layout.result_len(0..blocks + 1), blocks * 1059 + 4);
+    assert_eq!(layout.result_len(0..blocks + 1), blocks * 1052 + 4);
     assert_eq!(layout.tensor_values(1), 3 << 31..(3 << 31) + 1);
     assert_eq!(layout.tensors_in(blocks - 1..blocks + 1), 0..2);
 }

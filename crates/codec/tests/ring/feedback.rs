@@ -68,16 +68,6 @@ fn steady_steps_repay_a_debt_of_their_own_size() {
 }
 
 #[test]
-fn a_debt_far_above_the_steps_is_stale_and_an_ordinary_residual_is_not() {
-    let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[64, 64])], tuned(2, &[]));
-    let mut is_stale = |size| (ring.gaussian_step(size), ring.codec.measures()[0].is_stale(16.0)).1;
-    assert_eq!(
-        [1.0, 1.0, 1e3, 1.0, 0.0, 1e3].map(&mut is_stale),
-        [false, false, false, true, false, false]
-    );
-}
-
-#[test]
 fn past_its_early_steps_a_sum_has_about_its_true_energy() {
     let mut ring =
         Ring::new(Tree::stars(&[(2, 1), (2, 2), (2, 2)]), vec![tensor(&[64, 64])], tuned(2, &[]));

@@ -48,8 +48,12 @@ impl Kernel for Hop<'_, '_, '_> {
                 job.outcome.measure.waiting_energy += waiting;
             }
             let debt = owed.residual_energy / input_energy;
-            let terms = rule.terms(owed.recent_energy.into(), debt, codec.noise());
-            let size = input_energy.sqrt();
+            let (mut terms, size) =
+                (rule.terms(owed.recent_energy.into(), debt), input_energy.sqrt());
+            if rule.may_hold_back() {
+                let holds = overlap::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
+                terms = rule.hold_back(terms, codec.noise(), holds, their_error / input_energy);
+            }
             pay::<V>(job.scratch, mask, size, terms, rule.memory);
             codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
             let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
@@ -60,7 +64,7 @@ impl Kernel for Hop<'_, '_, '_> {
             *has_sent = true;
             measure.input_energy += input_energy;
             measure.error_energy += error;
-            measure.held_error += 2.0 * terms.holdback.unwrap_or(0.0) * their_error;
+            measure.held_error += 2.0 * terms.holdback * their_error;
             measure.added_energy += sent_energy - input_energy;
         }
         job.finish()
@@ -119,21 +123,39 @@ fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, 
     }))
 }
 
+/// How many times the residual holds the input. The two have these norms.
+#[inline(always)]
+fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f64 {
+    if debt == 0.0 {
+        return 0.0;
+    }
+    let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
+    let mut products = Squares::<V>::new();
+    for row in 0..mask.height() {
+        let input = per_size.times(get::<V>(&scratch.input, row));
+        let residual = per_debt.times(get::<V>(&scratch.balances.residual, row));
+        unrolled!(|i| products.0[i] = input[i].mul_add(residual[i], products.0[i]));
+    }
+    f64::from(products.total()) * debt / size
+}
+
 /// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`
 /// forget a little, where the input is live.
 #[inline(always)]
 fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, memory: f32) {
     let (per_size, of_residual) = (Factor::new(1.0 / size), Factor::new(terms.of_residual / size));
-    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback.unwrap_or(0.0) as f32);
+    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback as f32);
+    let released =
+        if terms.release > 0.0 { (terms.release / terms.of_residual) as f32 } else { 0.0 };
     V::call(inlined!(move || {
         let Scratch { input, balances: Balances { residual, recent }, work } = scratch;
         for row in 0..mask.height() {
             let (input, old) = (per_size.times(get::<V>(input, row)), get::<V>(recent, row));
             let repaid = of_residual.times(only(get(residual, row), mask.rows[row]));
-            let (slow, live) = (plus(repaid, -holdback, input), only(old, mask.rows[row]));
-            set(&mut work.tile, row, plus(plus(input, 1.0, slow), of_recent, live));
-            let kept = plus(old, memory - 1.0, live);
-            set(recent, row, if terms.holdback.is_some() { plus(kept, 1.0, slow) } else { kept });
+            let live = only(old, mask.rows[row]);
+            set(&mut work.tile, row, plus(plus(repaid, 1.0 - holdback, input), of_recent, live));
+            let kept = plus(plus(old, memory - 1.0, live), -holdback, input);
+            set(recent, row, plus(kept, released, repaid));
         }
     }));
 }

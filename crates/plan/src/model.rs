@@ -7,8 +7,8 @@ use crate::{Hop, Plan, Route, Schedule};
 
 /// One tile. A vector's blocks are that, and a matrix's are strips of several.
 const BLOCK_VALUES: usize = 64 * 64;
-/// A matrix's tile has a header, and 4 bits for the scale of each row and column.
-const SCALE_BYTES: usize = 3 + 64;
+/// A matrix's tile has a header, and 3 bits for the scale of each row and column.
+const SCALE_BYTES: usize = 4 + 48;
 
 /// As the codec has it for a large tensor.
 pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {

@@ -30,9 +30,10 @@ residual is delivered whole because the gradients are zero."""
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
 _HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}
-_SCALE_BITS = 16 / 256
-_PAYLOAD_SHARE = 0.985
-"""Of all bytes. The rest are framing, votes, heartbeats and the flushes that follow spikes."""
+_SCALE_BITS = 8 * 52 / (64 * 64)
+"""A tile's header, and the scales of its rows and columns."""
+_PAYLOAD_SHARE = 0.992
+"""Of all bytes. The rest are framing, votes and heartbeats."""
 
 
 def is_compression_off() -> bool:

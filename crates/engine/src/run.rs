@@ -195,7 +195,7 @@ impl<F: Clone> Run<F> {
         self.relays_due() + decodes.unwrap_or(0) + usize::from(self.may_start())
     }
 
-    /// How much of its residual a chunk feeds back depends on the divisor.
+    /// No result can be decoded before the divisor, so no other chunk may get in its way.
     fn may_encode(&self, chunk: usize) -> bool {
         self.awaited_divisor.is_none_or(|divisor| divisor == chunk)
     }

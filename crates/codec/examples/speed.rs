@@ -81,7 +81,8 @@ struct Stripe {
     residual: MmapMut,
     staged: MmapMut,
     sums: MmapMut,
-    result: MmapMut,
+    /// Of each chunk.
+    results: Vec<Vec<u8>>,
     /// Current and staged.
     recent: [MmapMut; 2],
     /// Of each chunk's residual.
@@ -108,18 +109,17 @@ impl Worker {
             sums: buffer(bytes),
             checksums: vec![0; blocks.len().div_ceil(chunk_blocks)],
             recent: [(); 2].map(|()| buffer(bytes / 2)),
-            result: buffer(layout.result_len(blocks)),
+            results: vec![Vec::new(); blocks.len().div_ceil(chunk_blocks)],
         }
     }
 
-    /// Each chunk of a stripe, with its place in the stripe's buffers and in its result.
-    fn places<'a>(&'a self, chunks: &'a [Range<usize>]) -> impl Iterator<Item = [Range<usize>; 3]> {
+    /// Each chunk of a stripe, with its place in the stripe's buffers.
+    fn places<'a>(&'a self, chunks: &'a [Range<usize>]) -> impl Iterator<Item = [Range<usize>; 2]> {
         let layout = self.codec.layout();
         chunks.iter().map(move |blocks| {
             let [before, through] = [blocks.start, blocks.end].map(|end| chunks[0].start..end);
-            let values = layout.values(before.clone()).len()..layout.values(through.clone()).len();
-            let bytes = layout.result_len(before)..layout.result_len(through);
-            [blocks.clone(), values, bytes]
+            let values = layout.values(before).len()..layout.values(through).len();
+            [blocks.clone(), values]
         })
     }
 
@@ -130,13 +130,13 @@ impl Worker {
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
         let (mut received, [recent, staged_recent]) = (Vec::new(), &mut stripe.recent);
-        for ([blocks, values, bytes], checksum) in
-            self.places(&stripe.chunks).zip(&mut stripe.checksums)
-        {
+        let chunks = self.places(&stripe.chunks).zip(&mut stripe.results);
+        for (([blocks, values], result), checksum) in chunks.zip(&mut stripe.checksums) {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
             let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
-            stripe.result[bytes.clone()].clone_into(&mut received);
+            result.clone_into(&mut received);
+            result.resize(self.codec.layout().result_len(blocks.clone()), 0);
             let job = Encode {
                 step,
                 blocks,
@@ -152,30 +152,25 @@ impl Worker {
                 staged_recent: &mut cast_slice_mut(staged_recent)[values],
                 sender: OWNER,
                 extra_bits: 0,
-                message: &mut stripe.result[bytes],
+                message: result,
             };
             let encoded = self.codec.encode(job).expect("finite gradients");
             self.codec.absorb(&encoded.findings);
             *checksum = encoded.checksum;
+            encoded.sparse.into_iter().for_each(|sparse| *result = sparse);
         }
         std::mem::swap(&mut stripe.residual, &mut stripe.staged);
         stripe.recent.reverse();
     }
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {
-        for [blocks, values, bytes] in self.places(&stripe.chunks) {
+        for ([blocks, values], result) in self.places(&stripe.chunks).zip(&stripe.results) {
             let (dtype, size) = (self.dtype, self.dtype.size());
             let mut sums = &mut stripe.sums[values.start * size..];
-            let findings = self.codec.decode(
-                step,
-                blocks,
-                &stripe.result[bytes],
-                |Place { values, .. }| {
-                    let bytes =
-                        sums.split_off_mut(..values.len() * size).expect("room for the chunk");
-                    Sink { dtype, bytes, factor: 1.0 }
-                },
-            );
+            let findings = self.codec.decode(step, blocks, result, |Place { values, .. }| {
+                let bytes = sums.split_off_mut(..values.len() * size).expect("room for the chunk");
+                Sink { dtype, bytes, factor: 1.0 }
+            });
             self.codec.absorb(&findings);
         }
     }

@@ -159,7 +159,7 @@ pub fn stream_row<V: Vector>(dtype: Dtype, bytes: &mut [u8], values: Range<usize
 /// Asks for the next tile of `N` buffers, a row at a time. A core tracks few misses at once, so
 /// these requests are spread through the arithmetic on the tile before.
 pub struct Ahead<const N: usize> {
-    /// For each buffer the next row's address, and the bytes of a stride and of a row.
+    /// For each buffer the next row's address, and the bytes of a stride and of a quarter of a row.
     buffers: [(*const u8, usize, usize); N],
     rows_left: usize,
 }
@@ -173,7 +173,7 @@ impl<const N: usize> Ahead<N> {
     pub fn new(buffers: [(Dtype, &[u8], Window); N], rows: usize) -> Self {
         let buffers = buffers.map(|(dtype, bytes, Window { start, stride, width, .. })| {
             let size = if bytes.is_empty() { 0 } else { dtype.size() };
-            (bytes.as_ptr().wrapping_add(start * size), stride * size, width * size)
+            (bytes.as_ptr().wrapping_add(start * size), stride * size, width * size / 4)
         });
         Self { buffers, rows_left: rows }
     }
@@ -184,11 +184,11 @@ impl<const N: usize> Ahead<N> {
             return;
         }
         self.rows_left -= 1;
-        for (row, stride, len) in &mut self.buffers {
-            let reach = *len + row.addr() % size_of::<Line>();
-            for line in 0..reach.div_ceil(size_of::<Line>()) {
-                prefetch(row.wrapping_add(line * size_of::<Line>()));
-            }
+        for (row, stride, quarter_len) in &mut self.buffers {
+            // A row that starts within a line has that from the tile before.
+            unrolled!(|quarter| prefetch(
+                row.wrapping_add((quarter + 1) * *quarter_len).wrapping_sub(1)
+            ));
             *row = row.wrapping_add(*stride);
         }
     }

@@ -3,13 +3,15 @@
 //!
 //! It has three passes. Each takes the vectors in *groups* of 16, gives them random signs, and
 //! applies a 256-point Hadamard matrix. The first and last passes group neighbours, and the middle
-//! one takes a vector from each of those groups. If the count is no multiple of 16, the last group
-//! of a pass wraps round and overlaps the first, so that nothing is padded.
+//! one takes a vector from each of those groups. If the count is no multiple of 16, a pass ends with
+//! groups that overlap its others, so that nothing is padded.
 //!
 //! Adding two vectors is cheap and mixing lanes is not. So the outer passes make their matrix of a
 //! transform down each lane, a *deal* that gives one of each lane's values to every lane, and
 //! another transform. The middle pass does mix lanes: a deal would leave a lone value's energy
 //! uneven between the groups of the last pass.
+
+use std::f32::consts::FRAC_1_SQRT_2;
 
 use crate::memory::Ahead;
 use crate::random::Key;
@@ -17,7 +19,6 @@ use crate::simd::{LANES, Line, Vector, inlined, unrolled};
 use crate::tiling::Tile;
 
 const GROUP: usize = 16;
-const PASSES: usize = 3;
 /// Fewer vectors than a group are turned in pairs, in so many rounds.
 const SHORT_ROUNDS: usize = 4;
 /// The cosine and sine of those turns.
@@ -40,13 +41,6 @@ static SIGNS: [f32; PLACES + GROUP * LANES] = {
     signs
 };
 
-/// Runs `$body` for each vector of a group.
-macro_rules! each {
-    (|$i:ident| $body:expr) => {
-        unrolled!(|$i in 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15| $body)
-    };
-}
-
 /// Rotates the first `len` vectors, or undoes that. Meanwhile it fetches what lies `ahead`.
 #[inline(always)]
 pub fn rotate<V: Vector, const UNDOES: bool, const N: usize>(
@@ -58,54 +52,134 @@ pub fn rotate<V: Vector, const UNDOES: bool, const N: usize>(
     if len < GROUP {
         return V::call(inlined!(move || rotate_short::<V, UNDOES>(&mut tile[..len], key)));
     }
-    V::call(inlined!(move || {
-        let (tile, len, key, ahead, groups) = (tile, len, key, ahead, len.div_ceil(GROUP));
-        let spread = (groups..).find(|&stride| gcd(stride, len) == 1).expect("there are primes");
-        for pass in 0..PASSES {
-            let pass = in_order::<UNDOES>(pass, PASSES);
-            let stride = if pass == 1 { spread } else { 1 };
-            let mut offsets = [0; GROUP];
-            for i in 1..GROUP {
-                offsets[i] = wrap(offsets[i - 1] + stride as u16, len);
+    for pass in 0..3 {
+        let pass = in_order::<UNDOES>(pass, 3);
+        let (lines, key, ahead) = (&mut tile[..len], key.child(pass as u64), &mut *ahead);
+        match (pass, len / GROUP) {
+            (0 | 2, _) => V::call(inlined!(move || outer_pass::<V, UNDOES, N>(lines, key, ahead))),
+            // A full tile has a copy of its own, whose addresses are constants.
+            (_, GROUP) => {
+                V::call(inlined!(move || middle_pass::<V, UNDOES, N>(lines, GROUP, key, ahead)))
             }
-            for group in 0..groups {
-                let group = in_order::<UNDOES>(group, groups);
-                let (first, mut places) =
-                    (((group * GROUP * stride) as u32 % len as u32) as u16, [0; GROUP]);
-                for i in 0..GROUP {
-                    places[i] = wrap(first + offsets[i], len) as u8;
-                }
-                // Left to itself, the compiler works out each place apart.
-                let places = std::hint::black_box(&places);
-                let signs = signs(key, pass * GROUP + group);
-                let mut vectors = [V::splat(0.0); GROUP];
-                each!(|i| vectors[i] = V::load(&tile[usize::from(places[i])].0));
-                if !UNDOES {
-                    each!(|i| vectors[i] = vectors[i].mul(V::load(&signs[i])));
-                }
-                hadamard(&mut vectors);
-                if pass == 1 {
-                    each!(|i| vectors[i] = mix_lanes(vectors[i]));
-                } else {
-                    each!(|i| vectors[i] = vectors[i].exchange(i));
-                    hadamard(&mut vectors);
-                }
-                if UNDOES {
-                    each!(|i| vectors[i] = vectors[i].mul(V::load(&signs[i])));
-                }
-                each!(|i| tile[usize::from(places[i])].0 = vectors[i].to_array());
-                ahead.fetch_row();
+            (_, stride) => {
+                V::call(inlined!(move || middle_pass::<V, UNDOES, N>(lines, stride, key, ahead)))
             }
         }
-    }));
+    }
 }
 
 #[inline(always)]
-fn hadamard<V: Vector>(vectors: &mut [V; GROUP]) {
-    unrolled!(|stage| each!(|i| if i >> stage & 1 == 0 {
-        let (a, b) = (vectors[i], vectors[i | 1 << stage]);
-        (vectors[i], vectors[i | 1 << stage]) = (a.add(b), a.sub(b));
-    }));
+fn outer_pass<V: Vector, const UNDOES: bool, const N: usize>(
+    lines: &mut [Line],
+    key: Key,
+    ahead: &mut Ahead<N>,
+) {
+    let groups = lines.len().div_ceil(GROUP);
+    for group in 0..groups {
+        let group = in_order::<UNDOES>(group, groups);
+        let first = (group * GROUP).min(lines.len() - GROUP);
+        transform::<V, UNDOES, true>(&mut lines[first..], 1, signs(key, group));
+        ahead.fetch_row();
+    }
+}
+
+/// The `stride` is the number of whole groups.
+#[inline(always)]
+fn middle_pass<V: Vector, const UNDOES: bool, const N: usize>(
+    lines: &mut [Line],
+    stride: usize,
+    key: Key,
+    ahead: &mut Ahead<N>,
+) {
+    let rest = lines.len() - stride * GROUP;
+    if rest > 0 && !UNDOES {
+        mirror::<V>(lines);
+    }
+    let groups = stride + rest.min(stride);
+    for group in 0..groups {
+        let group = in_order::<UNDOES>(group, groups);
+        let first = if group < stride { group } else { group + rest - rest.min(stride) };
+        transform::<V, UNDOES, false>(&mut lines[first..], stride, signs(key, group));
+        ahead.fetch_row();
+    }
+    if rest > 0 && UNDOES {
+        mirror::<V>(lines);
+    }
+}
+
+/// Evens out the two ends, which groups that overlap hardly join. It is its own inverse.
+#[inline(always)]
+fn mirror<V: Vector>(lines: &mut [Line]) {
+    for first in 0..lines.len() / 2 {
+        turn::<V>(lines, [first, lines.len() - 1 - first], [FRAC_1_SQRT_2; 2]);
+    }
+}
+
+/// Mixes two vectors. It is its own inverse.
+#[inline(always)]
+fn turn<V: Vector>(lines: &mut [Line], [first, second]: [usize; 2], [cosine, sine]: [f32; 2]) {
+    let (a, b) = (V::load(&lines[first].0), V::load(&lines[second].0));
+    let (cosine, sine) = (V::splat(cosine), V::splat(sine));
+    lines[first].0 = a.mul_add(cosine, b.mul(sine)).to_array();
+    lines[second].0 = a.mul_sub(sine, b.mul(cosine)).to_array();
+}
+
+/// Gives one group its signs and its matrix, which either `DEALS` or mixes lanes.
+///
+/// A transform down 16 vectors is one within each four of them, and one across those fours. Four
+/// vectors fit in the registers of AVX2, and a group does not.
+#[inline(always)]
+fn transform<V: Vector, const UNDOES: bool, const DEALS: bool>(
+    lines: &mut [Line],
+    stride: usize,
+    signs: &[[f32; LANES]],
+) {
+    let (lines, mut fours) = (&mut lines[..=(GROUP - 1) * stride], [[V::splat(0.0); 4]; 4]);
+    unrolled!(|four| {
+        let mut vectors = [V::splat(0.0); 4];
+        unrolled!(|i| vectors[i] = V::load(&lines[(4 * four + i) * stride].0));
+        if !UNDOES {
+            unrolled!(|i| vectors[i] = vectors[i].mul(V::load(&signs[4 * four + i])));
+        }
+        fours[four] = hadamard(vectors);
+    });
+    let mut put = inlined!(|index: usize, vector: V| {
+        let vector = if UNDOES { vector.mul(V::load(&signs[index])) } else { vector };
+        lines[index * stride].0 = vector.to_array();
+    });
+    spill(&mut fours);
+    unrolled!(|i| {
+        let mut vectors = hadamard([fours[0][i], fours[1][i], fours[2][i], fours[3][i]]);
+        if DEALS {
+            unrolled!(|four| vectors[four] = vectors[four].exchange(4 * four + i));
+            vectors = hadamard(vectors);
+            unrolled!(|four| fours[four][i] = vectors[four]);
+        } else {
+            unrolled!(|four| put(4 * four + i, mix_lanes(vectors[four])));
+        }
+    });
+    if DEALS {
+        spill(&mut fours);
+        unrolled!(|four| {
+            let vectors = hadamard(fours[four]);
+            unrolled!(|i| put(4 * four + i, vectors[i]));
+        });
+    }
+}
+
+#[inline(always)]
+fn hadamard<V: Vector>([a, b, c, d]: [V; 4]) -> [V; 4] {
+    let [a, b, c, d] = [a.add(b), a.sub(b), c.add(d), c.sub(d)];
+    [a.add(c), b.add(d), a.sub(c), b.sub(d)]
+}
+
+/// Stores a group that does not fit in the registers. Left to itself, the compiler would mingle
+/// the phases and spill several times as much.
+#[inline(always)]
+fn spill<V: Vector>(group: &mut [[V; 4]; 4]) {
+    if !V::HOLDS_GROUP {
+        std::hint::black_box(group);
+    }
 }
 
 /// A round gives each vector signs and mixes its lanes, and then turns it with a later vector.
@@ -114,7 +188,7 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
     let len = lines.len();
     for half in 0..2 * SHORT_ROUNDS {
         let half = in_order::<UNDOES>(half, 2 * SHORT_ROUNDS);
-        let (round, [cosine, sine]) = (half / 2, TURN);
+        let round = half / 2;
         if half % 2 == 0 {
             for (line, signs) in lines.iter_mut().zip(signs(key, round)) {
                 let (vector, signs) = (V::load(&line.0), V::load(signs).mul(V::splat(4.0)));
@@ -128,11 +202,7 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
             let distance = ((1 << round) % len).max(1);
             for first in 0..len {
                 let first = in_order::<UNDOES>(first, len);
-                let second = (first + distance) % len;
-                let (a, b) = (V::load(&lines[first].0), V::load(&lines[second].0));
-                let (cosine, sine) = (V::splat(cosine), V::splat(sine));
-                lines[first].0 = a.mul_add(cosine, b.mul(sine)).to_array();
-                lines[second].0 = a.mul_sub(sine, b.mul(cosine)).to_array();
+                turn::<V>(lines, [first, (first + distance) % len], TURN);
             }
         }
     }
@@ -157,14 +227,4 @@ fn signs(key: Key, draw: usize) -> &'static [[f32; LANES]] {
 #[inline(always)]
 fn in_order<const BACKWARDS: bool>(index: usize, count: usize) -> usize {
     if BACKWARDS { count - 1 - index } else { index }
-}
-
-/// For a `place` below twice `len`.
-#[inline(always)]
-fn wrap(place: u16, len: usize) -> u16 {
-    place.min(place.wrapping_sub(len as u16))
-}
-
-fn gcd(a: usize, b: usize) -> usize {
-    if b == 0 { a } else { gcd(b, a % b) }
 }

@@ -157,12 +157,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x71e9_ddf0_976b_3aab),
-        (2, 0x4b25_321e_d226_e009),
-        (3, 0x4065_4e0c_95f8_47d1),
-        (4, 0x029c_ab41_4494_dbf8),
-        (8, 0x7503_b079_036f_ea3b),
-        (32, 0x3809_ec37_8e72_a796),
+        (1, 0x067e_d400_f8f3_731d),
+        (2, 0x8339_3228_f01a_37f0),
+        (3, 0x8b45_e415_91d0_89d1),
+        (4, 0xfbae_b773_0d33_e4a8),
+        (8, 0xd901_a942_1535_78df),
+        (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xe3d5_0456_8d54_33b2, "{found:x}");
+    assert!(found == 0xf1d0_ed2d_acd1_b65a, "{found:x}");
 }
 
 #[test]

@@ -82,6 +82,8 @@ fn exchange(mut lanes: __m256, distance: usize) -> __m256 {
 }
 
 impl Vector for Avx2 {
+    const HOLDS_GROUP: bool = false;
+
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]

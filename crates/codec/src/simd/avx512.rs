@@ -32,6 +32,8 @@ macro_rules! avx512 {
 }
 
 impl Vector for Avx512 {
+    const HOLDS_GROUP: bool = true;
+
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]

@@ -25,6 +25,9 @@ pub struct Line(pub [f32; LANES]);
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to
 /// `pack_halves` treat each lane as a `u32`.
 pub trait Vector: Copy {
+    /// Whether 16 vectors fit in the registers, with room to work on them.
+    const HOLDS_GROUP: bool;
+
     /// Runs `work`, which must be [`inlined!`], in a real call. That keeps rare work out of
     /// a kernel's loop, and lets a kernel share one copy of long work.
     fn call<T>(work: impl FnOnce() -> T) -> T;

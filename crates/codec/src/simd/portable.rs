@@ -29,6 +29,8 @@ impl Portable {
 }
 
 impl Vector for Portable {
+    const HOLDS_GROUP: bool = false;
+
     #[inline(never)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         work()

@@ -51,7 +51,9 @@ class Draw:
         self._scales = {name: self._draw_scales(shape) for name, shape in self.shapes.items()}
 
     def gradient(self, step: int, *who: int) -> dict[str, np.ndarray]:
-        own, shared = (np.random.default_rng([self.seed, 1, step, *each]) for each in ([1, *who], []))
+        own, shared = (
+            np.random.default_rng([self.seed, 1, step, *each]) for each in ([1, *who], [])
+        )
         factor, sign = self._spread ** own.random(), (-1) ** (self._cancels * sum(who))
         gradient = {}
         for name, shape in self.shapes.items():

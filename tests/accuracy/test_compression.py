@@ -51,7 +51,7 @@ def test_the_rarest_shapes_get_the_spare_bits_and_the_log_says_so(
 
 def test_workers_that_list_their_tensors_in_other_orders_choose_alike(job):
     # Only one of the two shapes of equal size fits.
-    shapes = {"a": (10, 300), "b": (300, 10), "c": (100, 1000)}
+    shapes = {"a": (10, 300), "b": (300, 10), "c": (100, 1500)}
     orders = [shapes, dict(reversed(shapes.items()))]
     rings = job.each(range(2), lambda rank: job.join(f"w{rank}", orders[rank], workers=2))
     assert [ring.tensor_bits for ring in rings] == [{"a": 3, "b": 2, "c": 2}] * 2

@@ -1,4 +1,4 @@
-"""Uneven steps cost no bytes and take none of each other's error, and the report tells the truth."""
+"""Uneven steps cost no bytes and take none of each other's error, and the report is true."""
 
 import numpy as np
 import pytest

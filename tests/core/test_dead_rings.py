@@ -201,6 +201,7 @@ def test_a_member_that_runs_out_of_memory_in_a_new_ring_exits(job, room):
             job.each(rings, lambda ring: [ring.allreduce(ones) for _ in range(2)])
             member.stdout.readline()
             crash(rings[1])
+            rings[0].request_flush()  # Its messages take more memory than there is room for.
             job.start(lambda: [rings[0].allreduce(ones) for _ in range(2)])
             member.stdin.close()
             assert member.wait(timeout=60) != 0

@@ -69,6 +69,8 @@ def test_only_the_named_tensors_are_discarded(job):
     job.each(rings, lambda ring: ring.begin().finish())
     assert np.array_equal(owed, [ring.residuals()["b"] for ring in rings])
     assert is_clean(job.each(rings, train)[0], "a")
+    rings[0].request_flush(rings[0].next_step + 1)
+    job.each(rings, train)
     step = job.each(rings, train)[0]
     assert is_clean(step, "a") and not is_clean(step, "b")
 

@@ -1,4 +1,4 @@
-"""Under `join`, each step's error is bounded by its own size, whatever steps and faults came before."""
+"""Under `join`, each step's error is bounded by its own size, whatever came before."""
 
 from statistics import harmonic_mean
 

@@ -82,7 +82,7 @@ def test_a_file_that_is_only_named_like_a_residual_stays(job):
     assert notes.exists()
 
 
-@pytest.mark.parametrize(("values", "files"), [(3_000_000, 2), (7_000_000, 0)])
+@pytest.mark.parametrize(("values", "files"), [(2_000_000, 2), (4_700_000, 0)])
 def test_a_residual_leaves_half_of_a_containers_shared_memory_free(values, files):
     script = 'mount -t tmpfs -o size=64m shm /dev/shm && exec "$@"'
     python = [sys.executable, "-c", FILLS_SHARED_MEMORY, str(values)]

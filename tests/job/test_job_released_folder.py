@@ -23,3 +23,11 @@ def test_each_item_counts_once_in_its_epochs_and_in_its_evaluations(tmp_path, ra
         "rate": pytest.approx(rate / 2**16),
         "is_thawed": True,
     }
+
+
+def test_a_folder_of_the_last_codec_with_learned_scales_resumes_with_its_codecs_state(tmp_path):
+    shutil.copytree(RELEASED / "paused-366eaa30", tmp_path / "paused")
+    command = [sys.executable, RELEASED / "paused.py", "0.1"]
+    ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    assert json.loads(ended.stdout)["counts"] == [2] * 20
+    assert "afresh" not in ended.stderr

@@ -4,6 +4,7 @@ Run with that release's Python, this writes released/checkpoints.pt and released
 """
 
 import copy
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
@@ -17,6 +18,8 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 FILE = Path(__file__).with_name("released") / "checkpoints.pt"
 EXPERTS = FILE.with_name("experts.pt")
+LAST_OLD_CODEC = FILE.with_name("states-366eaa30.pt")
+"""Made by that release, with the argument `codec`. It was the last whose codec learned scales."""
 SAMPLES, EPOCHS = 66, 2
 KINDS = "sampler", "lengths", "own", "whole", "stream"
 UPGRADE_STEP = {} if __name__ == "__main__" else {"spare_batches": True}
@@ -124,6 +127,10 @@ def state_of_experts(place):
 if __name__ == "__main__":
     with ringsum.Coordinator() as coordinator, tempfile.TemporaryDirectory() as folder:
         place = {"coordinator": coordinator.url, "state_dir": folder}
+        if sys.argv[1:] == ["codec"]:
+            states = {"hook": state_of_the_hook(place), "experts": state_of_experts(place)}
+            torch.save(states, LAST_OLD_CODEC)
+            sys.exit()
         runs = [*((kind, None) for kind in KINDS), ("sampler", 1), ("lengths", 1)]
         saved = {name: case for run in runs for name, case in cases(*run, place)}
         torch.save({"cases": saved, "hook": state_of_the_hook(place)}, FILE)

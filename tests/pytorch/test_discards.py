@@ -62,7 +62,8 @@ def test_only_a_step_that_an_optimizer_left_unapplied_is_written_off(job, wrap, 
             for optimizer in called[case]:
                 optimizer.step()
             model.zero_grad()
-        return [each.step for each in model.ring.write_offs], model.last_step.flushed
+        discards = [each.step for each in model.ring.write_offs if each.worker == "*"]
+        return discards, model.last_step.flushed
 
     after = {"one after the other": [], "another's spike": [6], "before a flush": [11]}
     assert job.each(range(3), train) == [(after[case], False)] * 3

@@ -39,14 +39,11 @@ def test_exact_names_may_come_from_a_generator(errors):
     assert exact == 0 < compressed
 
 
-def test_a_parameter_of_two_optimizers_gets_8_bits_unless_the_script_has_chosen(errors, caplog):
+def test_a_parameter_of_two_optimizers_keeps_the_usual_bits(errors):
     def both(module):
         return [torch.optim.AdamW(each.parameters()) for each in (module, module[0])]
 
-    shared, own = errors(both, job="default")
-    assert shared < 1e-3 and own > 0.1
-    assert "2 of the parameters, such as 0.weight, will travel at 8 bits" in caplog.text
-    assert min(errors(both, job="chosen", tensor_bits={"0.weight": 2})) > 0.1
+    assert 0.1 < min(errors(both, job="default")) < 0.2
 
 
 def test_the_width_is_that_of_the_optimizer_inside_zero():

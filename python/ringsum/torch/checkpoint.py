@@ -31,7 +31,7 @@ logger = logging.getLogger("ringsum")
 VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
 _TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
-"""An earlier codec's state ends with so many for each tensor, in the order of their names, and for all."""
+"""An earlier codec's state ends with so many for each tensor, in their order, and for all."""
 
 
 class RingsumState:

@@ -1,5 +1,6 @@
 """Made the folder `paused` beside it, under `ringsum run -n 2` of the release a7a2fd91.
 
+The release 366eaa30 made `paused-366eaa30` in the same way.
 It paused within an evaluation, with batches of the next epoch dealt. A test resumes it.
 """
 

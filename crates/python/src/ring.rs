@@ -19,7 +19,6 @@ use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
-use crate::gpu::gpu_tensor;
 use crate::record::Recorder;
 use crate::timeline::{RawEvent, raw_events};
 
@@ -50,10 +49,8 @@ struct RawStep {
     totals: [f64; 3],
     /// The sums' squared error, over the energy of the true sums.
     error: f64,
-    /// The tensors that have more than their usual bits, with how many they have.
-    widened: Vec<(usize, u8)>,
-    /// The share of our residual's energy that waits for a gradient.
-    waiting_share: f64,
+    /// The total energy of the members' own gradients, or zero if that is unknown.
+    gradient_energy: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
     /// The member whose gradient was far out of line, and its norm over the others'.
@@ -110,13 +107,6 @@ impl Ring {
     /// that cycle, the trainer's model is never freed.
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         self.callbacks.traverse(&visit)
-    }
-
-    /// How many values the tensors that are compressed have in all.
-    fn compressed_values(&self) -> usize {
-        let layout = self.ring.layout();
-        let compressed = (0..layout.tensors().len()).filter(|&it| layout.usual_bits(it) < 32);
-        compressed.map(|tensor| layout.tensors()[tensor].value_count()).sum()
     }
 
     /// Where each tensor starts and ends in the sums, or in a residual.
@@ -231,7 +221,7 @@ impl Ring {
     }
 
     fn checkpoint_lens(&self, py: Python<'_>) -> [usize; 2] {
-        py.detach(|| self.ring.checkpoint_lens())
+        py.detach(|| self.ring.earlier_checkpoint_lens())
     }
 
     fn restore(&self, py: Python<'_>, codec: &[u8], exact: bool) -> PyResult<()> {
@@ -431,10 +421,7 @@ impl Ring {
         factor: f32,
     ) -> PyResult<(usize, Gradient)> {
         let len = self.ring.layout().tensor_values(tensor).len();
-        match gpu_tensor(&values, len) {
-            Some(values) => Ok((tensor, Arc::new(ringsum_gpu::Gradient::new(values, factor)))),
-            None => Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor))),
-        }
+        Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor)))
     }
 
     fn raw(
@@ -451,9 +438,7 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report { measures, error, widened, waiting_share, summary, tensors, attempts }) =
-            report
-        else {
+        let Some(Report { measures, error, summary, tensors, attempts }) = report else {
             let refusal = refusal.expect("only a refusal has no sums");
             let (message, repeats) = (refusal.to_string(), refusal.rounds());
             let skipped = PyTuple::new(py, skipped)?;
@@ -464,6 +449,7 @@ impl Ring {
         let measures = measures.iter().map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
         let measures = Vec::from_iter(measures);
         let totals = std::array::from_fn(|i| measures.iter().map(|energies| energies[i]).sum());
+        let gradient_energy = summary.map_or(0.0, |summary| summary.gradients.energy());
         let outlier = summary.and_then(|summary| summary.gradients.outlier());
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
@@ -480,8 +466,7 @@ impl Ring {
             measures,
             totals,
             error,
-            widened,
-            waiting_share,
+            gradient_energy,
             summary,
             outlier,
             tensors,

@@ -47,8 +47,7 @@ mod turns;
 mod watchdog;
 
 pub use backend::{
-    Borrowed, Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, lend,
-    serve,
+    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};
@@ -66,4 +65,4 @@ pub use watchdog::exit_if_lost;
 /// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+4");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+5");

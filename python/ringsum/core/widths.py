@@ -20,22 +20,20 @@ those hold more quantization error than gradient. Its other tensors need the bit
 RELATIVE_STEP_BITS = 3
 """For Adafactor and icefall's ScaledAdam, whose steps are in proportion to a tensor's size."""
 
-SHARED_BITS = 8
-"""For a parameter that several optimizers update. It has one residual, so each would get the error
-of the others' gradients, which may be of any size beside its own."""
-
 LION_TUNING = {"shrink": 0, "feedback": 0.2}
 """No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
 
-TRAINING_TUNING = {"stale_above": 16}
-"""For sums that an optimizer takes. A large spike's error is written off, and not taken back."""
+TRAINING_TUNING = {"stale_above": 16, "drains": False}
+"""For sums that an optimizer takes. A debt that its steps would never repay is written off, and no
+residual is delivered whole because the gradients are zero."""
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
 _HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}
-_SCALE_BITS = 16 / 256
-_PAYLOAD_SHARE = 0.985
-"""Of all bytes. The rest are framing, votes, heartbeats and the flushes that follow spikes."""
+_SCALE_BITS = 8 * 52 / (64 * 64)
+"""A tile's header, and the scales of its rows and columns."""
+_PAYLOAD_SHARE = 0.992
+"""Of all bytes. The rest are framing, votes and heartbeats."""
 
 
 def is_compression_off() -> bool:

@@ -11,6 +11,9 @@ from support import until
 from threaded_job import SHAPES, Job, Tensors, crash, gradient, total
 
 
+MOVES, GAP = 200, 30
+
+
 class Books:
     """What has left some workers, or lies in their residuals, beyond what they have put in."""
 
@@ -130,3 +133,43 @@ def test_a_restart_gets_back_what_did_not_fit_in_its_heirs_room(job: Job) -> Non
     rest = restart.residuals()["weight"]
     assert 0 < (rest != 0).mean() < 1 and ((rest == owed) | (rest == 0)).all()
     assert (heir.residuals()["weight"] == own + (owed - rest)).all() and not heir.write_offs
+
+
+def test_a_debt_far_above_the_steps_is_written_off_aloud_and_not_inherited(job: Job) -> None:
+    *others, leaver = rings = job.found(3, tuning={"stale_above": 16})
+    for scale in [1] * 8 + [1e4, 1, 1]:
+        spiky = {"weight": scale * gradient(SHAPES, leaver.next_step)["weight"]}
+        job.step(rings, [gradient(SHAPES, leaver.next_step, i) | spiky for i in range(3)])
+    owed = total([leaver.residuals() | {"weight": np.zeros(SHAPES["weight"])}])
+    books = Books(job, others)
+    leaving = step_out(job, books, leaver)
+    books.step_until(leaving, 0.0)
+    assert [lost.worker for lost in leaver.write_offs] == ["w2"]
+    assert abs(books.gain - owed).max() < 1e-3 * abs(total([others[0].residuals()])).max()
+
+
+def test_residuals_stay_bounded_through_hundreds_of_hand_overs(job: Job) -> None:
+    """Each worker lasts for about 250 steps. Whole residuals that piled up would keep growing."""
+    shapes, rng = {"weight": (64, 64)}, np.random.default_rng(0)
+    rings, energies = job.found(8, shapes), []
+
+    def step(rings: list[ringsum.Ring]) -> None:
+        given = rng.standard_normal((len(rings), 64, 64), np.float32) * 16 ** rng.random()
+        job.each(zip(rings, given, strict=True), lambda p: p[0].allreduce({"weight": p[1]}))
+
+    def energy() -> float:
+        return float((total(ring.residuals() for ring in rings) ** 2).sum())
+
+    usual = np.mean([step(rings) or energy() for _ in range(400)][200:])
+    for move in range(MOVES):
+        for _ in range(GAP):
+            step(rings)
+        job.forget(leaver := rings.pop(rng.integers(8)))
+        leaving = job.start(leaver.leave)
+        while not leaving.done():
+            step(rings)
+        rings.append(job.join(f"x{move}", shapes, workers=8, stateless=True))
+        assert leaving.result() and not list(rings[-1].catch_up())
+        energies.append(energy())
+    growth = [np.mean(quarter) / usual for quarter in np.array_split(energies, 4)]
+    assert max(growth) < 4 and not rings[0].write_offs, growth

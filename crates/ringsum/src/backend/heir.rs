@@ -20,8 +20,14 @@ const RUN_VALUES: usize = 64;
 const RUN_BYTES: usize = size_of::<f32>() * RUN_VALUES;
 const GROUP_VALUES: usize = RUN_VALUES * Parts::COUNT;
 
-/// The segments of a version that have passed their checksums. Each is read for many heirs.
-pub(super) type Checked = (Option<Stamp>, BTreeSet<usize>);
+/// What a leaver knows of the residual that it hands over.
+#[derive(Default)]
+pub(super) struct Estate {
+    /// The segments of this version that have passed their checksums. Each is read for many heirs.
+    checked: (Option<Stamp>, BTreeSet<usize>),
+    /// The tensors that it has written off.
+    stale: Vec<usize>,
+}
 
 /// Where each of these parts has its run of a group. That varies, or a part would have whole columns.
 fn runs(parts: Parts, group: usize) -> impl Iterator<Item = Range<usize>> {
@@ -52,7 +58,7 @@ pub fn zero_parts(parts: Parts, residual: &mut [f32], start: usize) {
 /// What an attempt changes in the residual that it reads.
 pub struct Inheritance {
     gone: Parts,
-    /// Each with the values of the tensors that have been discarded since its leaver's last step.
+    /// Each with the values of the tensors that are stale, or have been discarded since.
     portions: Vec<(Portion, Vec<Range<usize>>)>,
     groups_in_a_segment: usize,
 }
@@ -82,6 +88,13 @@ impl Inheritance {
 }
 
 impl Workspace {
+    /// Keeps heirs from taking the debts that no step would repay, and returns their tensors.
+    pub fn disown_stale(&self) -> Vec<usize> {
+        let stale = self.debts.stale(true);
+        self.estate.lock().stale.clone_from(&stale);
+        stale
+    }
+
     fn groups_in_a_segment(&self) -> usize {
         self.codec.layout().buffer_len().div_ceil(GROUP_VALUES).div_ceil(self.portions().segments)
     }
@@ -90,12 +103,14 @@ impl Workspace {
     fn void_in(&self, portion: &Portion, step: u64) -> Option<Vec<Range<usize>>> {
         let values_bytes = self.groups_in_a_segment() * portion.parts.count() * RUN_BYTES;
         let mut ends = portion.segments.iter().map(|segment| segment.get(values_bytes..));
-        let known: Vec<usize> = postcard::from_bytes(ends.try_fold(&[][..], |_, end| end)?).ok()?;
+        let (known, stale): (Vec<usize>, Vec<usize>) =
+            postcard::from_bytes(ends.try_fold(&[][..], |_, end| end)?).ok()?;
         let mut void = Vec::new();
         for tensor in 0..self.codec.fates().len() {
             let knew = known.binary_search(&tensor).is_ok();
             let (is_void, was_unaware) =
                 predates_discard(&self.codec, tensor, (step, portion.step), knew);
+            let is_void = is_void || stale.binary_search(&tensor).is_ok();
             void.extend(is_void.then(|| self.codec.layout().tensor_values(tensor)));
             if was_unaware {
                 let why = "is dropped, since it comes from a leaver that missed a discard";
@@ -111,14 +126,15 @@ impl Heir for Workspace {
         Portions::of(size_of::<f32>() * self.codec.layout().buffer_len())
     }
 
-    /// The runs, group by group, and then the tensors of which we knew of a discard in our last step.
+    /// The runs, group by group, then the tensors whose discard we knew of in our last step, and
+    /// then the stale ones.
     fn read_parts(&self, parts: Parts, segment: usize) -> Option<Bytes> {
         let (all, count) = (0..self.codec.layout().buffer_len(), self.groups_in_a_segment());
         let first = segment.min(self.portions().segments) * count;
         let values_of = |groups: Range<usize>| {
             overlap(&(groups.start * GROUP_VALUES..groups.end * GROUP_VALUES), &all)
         };
-        let (stamp, checked) = &mut *self.checked.lock();
+        let Estate { checked: (stamp, checked), stale } = &mut *self.estate.lock();
         if std::mem::replace(stamp, self.residual.stamp()) != *stamp {
             checked.clear();
         }
@@ -127,18 +143,18 @@ impl Heir for Workspace {
 
         let fates = self.fates_of_residual().iter().enumerate();
         let known = fates.filter(|(_, fate)| **fate == Fate::Discarded).map(|(tensor, _)| tensor);
-        let known = encode(&Vec::from_iter(known));
-        let mut bytes = Vec::with_capacity(count * parts.count() * RUN_BYTES + known.len());
+        let end = encode(&(Vec::from_iter(known), stale));
+        let mut bytes = Vec::with_capacity(count * parts.count() * RUN_BYTES + end.len());
         for group in first..first + count {
             let place = values_of(group..group + 1);
             let values = self.residual.values(place.clone());
             for run in runs(parts, group) {
-                let end = bytes.len() + RUN_BYTES;
+                let padded = bytes.len() + RUN_BYTES;
                 bytes.extend_from_slice(bytemuck::cast_slice(&values[within(&run, &place)]));
-                bytes.resize(end, 0);
+                bytes.resize(padded, 0);
             }
         }
-        bytes.extend(known);
+        bytes.extend(end);
         Some(bytes.into())
     }
 

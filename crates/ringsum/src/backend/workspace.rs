@@ -131,7 +131,7 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
-    pub(super) checked: Mutex<super::heir::Checked>,
+    pub(super) estate: Mutex<super::heir::Estate>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
@@ -165,7 +165,7 @@ impl Workspace {
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
-            checked: Mutex::default(),
+            estate: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,

@@ -148,6 +148,10 @@ impl Ring {
     pub fn leave(&self, timeout: Duration, caller: &mut dyn Caller) -> Result<bool, Error> {
         let [stays_until, until] =
             [timeout / 2, timeout].map(|it| self.node.now().saturating_add(it));
+        if self.runtime.lock().is_some() {
+            let stale = self.node.workspace.read().disown_stale();
+            self.announce_stale(self.next_step(), &stale);
+        }
         let left = self.call(Goal::Leave { until, stays_until }, caller);
         let verdict = self.node.state.lock().worker.verdict_on_leaving();
         self.close();

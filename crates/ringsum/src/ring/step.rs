@@ -148,7 +148,7 @@ impl Ring {
         Ok(self.call(Goal::NextMissed, caller)?.map(|outcome| self.step_of(outcome)))
     }
 
-    fn announce_stale(&self, step: u64, tensors: &[usize]) {
+    pub(super) fn announce_stale(&self, step: u64, tensors: &[usize]) {
         let Some(&first) = tensors.first() else { return };
         let (name, count) = (&self.layout().tensors()[first].name, tensors.len());
         let why = format!(

@@ -10,6 +10,7 @@ use ringsum_engine::{Chunk, Routing};
 
 use crate::commit_tree::Summary;
 use crate::frame::Frame;
+use crate::owed::Owed;
 use crate::residual::{Holdings, Settlement};
 use crate::view::{Attempt, Position};
 
@@ -62,7 +63,13 @@ pub trait Backend: Keeper {
 
     /// Whether the step at this position leaves every member's residual zero.
     fn is_flush(&self, at: Position) -> bool;
-    /// Covers all the state that decoding depends on, and the epoch.
+    /// What an owed round or a load has left. The commit or the replay of the next step ends it.
+    fn owed(&self) -> Option<&Owed>;
+    fn set_owed(&mut self, owed: Option<Owed>);
+    /// Comes before each `begin`. That attempt adds this member's share of the owed sum, if there is
+    /// one, to its residual.
+    fn take_seat(&mut self, rank: usize, members: usize);
+    /// Covers all the state that decoding depends on, the owed sum, and the epoch.
     fn state_digest(&self) -> u64;
     /// What a later run can go on from.
     fn save_codec(&self, step: u64) -> Vec<u8>;
@@ -125,6 +132,8 @@ pub trait Sums: Clone {
     fn footprint(&self) -> usize;
     /// The sums' squared norm, for the status.
     fn energy(&self) -> f64;
+    /// What an owed round has in place of sums.
+    fn owed(&self) -> Option<&Owed>;
     /// For the status too.
     fn extent(&self) -> Extent {
         Extent::default()

@@ -19,6 +19,7 @@
 //! - `worth`: whether the ring gains by going on without some members.
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
+//! - `owed`: a round that adds up the residuals, and shares their sum out again.
 //! - `notes`: what each member's caller tells the others in a round.
 //! - `traffic`, `crawl`, `slow_link`: which flow holds a round up, and whether our link is to blame.
 //! - `numbering`, `work`: the model's step, and how long each caller worked, for people to read.
@@ -54,6 +55,7 @@ mod norms;
 mod notes;
 mod numbering;
 mod outlier;
+mod owed;
 mod refusal;
 pub mod rendezvous;
 mod reports;
@@ -94,6 +96,7 @@ pub use non_finite::NON_FINITE_LIMIT;
 pub use notes::{NOTES_BYTES, Notes};
 pub use numbering::{Numbering, Purpose};
 pub use outlier::Gradients;
+pub use owed::Owed;
 pub use refusal::{Grounds, Refusal};
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};

@@ -17,6 +17,8 @@ pub struct Roll {
     pub(crate) abstained: MemberSet,
     /// Some member wants the next step to be a flush.
     pub asks_flush: bool,
+    /// Some member wants the next round to be an [owed](crate::Owed) one.
+    pub asks_owed: bool,
     /// Some member is not leaving.
     pub(crate) has_stayer: bool,
     /// The digests of the shared state that members encoded with, which covers the epoch.
@@ -28,6 +30,7 @@ impl Roll {
         self.late.merge(&other.late);
         self.abstained.merge(&other.abstained);
         self.asks_flush |= other.asks_flush;
+        self.asks_owed |= other.asks_owed;
         self.has_stayer |= other.has_stayer;
         self.states.extend(&other.states);
     }

@@ -67,6 +67,8 @@ pub struct ResultDigest {
     pub mixed: bool,
     /// The next step is to be a flush. A refusal's word counts for nothing.
     pub asks_flush: bool,
+    /// The next round is to be an [owed](crate::Owed) one, even after a refusal.
+    pub asks_owed: bool,
     /// The sum leaves the residual of every member of the ring zero.
     pub flushed: bool,
     /// No worker has a residual, even an absent one: no gradient has come since such a flush.
@@ -89,6 +91,8 @@ pub struct Position {
     pub last_sum: Option<Attempt>,
     /// The latest step that was a flush on request, or is to be one.
     pub flush: Option<u64>,
+    /// The latest round that was an [owed](crate::Owed) one, or is to be one.
+    pub owed_round: Option<u64>,
     /// The last sum was a flush.
     pub flushed: bool,
     /// Some worker may hold a residual.
@@ -103,7 +107,10 @@ impl Position {
     pub fn after(self, ring: RingId, result: ResultDigest) -> Self {
         let ResultDigest { digest, flushed, epoch, restarts, .. } = result;
         let has_residuals = !self.is_exact(epoch);
-        let next = Self { round: self.round + 1, digest, has_residuals, epoch, ..self };
+        let round = self.round + 1;
+        let is_owed = result.asks_owed || (result.refused && self.is_owed_round());
+        let owed_round = if is_owed { Some(round) } else { self.owed_round };
+        let next = Self { round, digest, owed_round, has_residuals, epoch, ..self };
         if result.refused {
             return next;
         }
@@ -115,7 +122,12 @@ impl Position {
 
     /// Whether the next step is a flush, which leaves the residuals of its ring exactly zero.
     pub fn is_flush(self) -> bool {
-        self.flush == Some(self.step)
+        self.flush == Some(self.step) || self.is_owed_round()
+    }
+
+    /// Whether that flush takes no gradient, and its sum becomes the [owed](crate::Owed) one.
+    pub fn is_owed_round(self) -> bool {
+        self.owed_round == Some(self.round)
     }
 
     /// The epoch of a worker that loads a checkpoint here.
@@ -124,7 +136,7 @@ impl Position {
     }
 
     /// Whether every residual is zero here, for a worker of this `epoch`. A checkpoint, which holds
-    /// none, then loses nothing, and nor does loading one.
+    /// only the owed sum, then loses nothing, and nor does loading one.
     pub fn is_exact(self, epoch: u64) -> bool {
         !self.has_residuals || epoch == self.next_epoch()
     }

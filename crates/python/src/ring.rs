@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use numpy::PyArray1;
 use numpy::ndarray::ArrayView1;
+use numpy::{PyArray1, PyReadonlyArray1};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyFloatingPointError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Purpose, Report, Step};
-use ringsum_protocol::Round;
 use ringsum_protocol::gather::{Contribution, Fold, MOST_BYTES};
+use ringsum_protocol::{Owed, Round};
 
 use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
@@ -34,6 +34,20 @@ pub fn array_of(py: Python<'_>, floats: Arc<Floats>) -> PyResult<Bound<'_, PyArr
     Ok(unsafe { PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, start), owner) })
 }
 
+#[pyclass(frozen)]
+struct OwedMemory(Owed);
+
+/// The caller must not write to it.
+fn owed_array(py: Python<'_>, owed: Owed) -> PyResult<Bound<'_, PyArray1<f32>>> {
+    let owner = Bound::new(py, OwedMemory(owed))?;
+    let values = ArrayView1::from(bytemuck::cast_slice::<u8, f32>(&owner.get().0.values));
+    // SAFETY: the values stay where they are for as long as `owner` lives.
+    Ok(unsafe { PyArray1::borrow_from_array(&values, owner.clone().into_any()) })
+}
+
+/// The codec's state, whether it is exact, and the owed sum.
+type RawCheckpoint<'py> = (Vec<u8>, bool, Option<Bound<'py, PyArray1<f32>>>);
+
 #[pyclass(frozen, get_all)]
 struct RawStep {
     number: u64,
@@ -42,6 +56,7 @@ struct RawStep {
     skipped: Vec<String>,
     notes: Py<PyDict>,
     flushed: bool,
+    is_owed: bool,
     absent: Vec<usize>,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
@@ -172,6 +187,18 @@ impl Ring {
         py.detach(|| self.ring.request_flush(step));
     }
 
+    fn request_owed_round(&self, py: Python<'_>) {
+        py.detach(|| self.ring.request_owed_round());
+    }
+
+    fn leave_by_owed_round(&self, py: Python<'_>) {
+        py.detach(|| self.ring.leave_by_owed_round());
+    }
+
+    fn is_owed_round_next(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_owed_round_next())
+    }
+
     fn discard(&self, py: Python<'_>, step: u64, tensors: Vec<usize>) {
         py.detach(|| self.ring.discard(step, &tensors));
     }
@@ -225,18 +252,28 @@ impl Ring {
         Ok(PyArray1::from_vec(py, self.callbacks.block(py, |caller| self.ring.residual(caller))?))
     }
 
-    fn checkpoint(&self, py: Python<'_>) -> PyResult<(Vec<u8>, bool)> {
+    fn checkpoint<'py>(&self, py: Python<'py>) -> PyResult<RawCheckpoint<'py>> {
         let saved = self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
-        Ok((saved.codec, saved.exact))
+        Ok((saved.codec, saved.exact, saved.owed.map(|owed| owed_array(py, owed)).transpose()?))
     }
 
     fn checkpoint_lens(&self, py: Python<'_>) -> [usize; 2] {
         py.detach(|| self.ring.checkpoint_lens())
     }
 
-    fn restore(&self, py: Python<'_>, codec: &[u8], exact: bool) -> PyResult<()> {
-        let checkpoint = Checkpoint { codec: codec.to_vec(), exact };
-        self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
+    fn restore(
+        &self,
+        py: Python<'_>,
+        codec: &[u8],
+        exact: bool,
+        owed: Vec<(usize, PyReadonlyArray1<'_, f32>)>,
+    ) -> PyResult<()> {
+        let owed = owed.iter().map(|(tensor, values)| Ok((*tensor, values.as_slice()?)));
+        let owed = owed.collect::<PyResult<Vec<_>>>()?;
+        self.callbacks.block(py, |caller| {
+            let owed = (!owed.is_empty()).then(|| self.ring.owed_sum(&owed)).transpose()?;
+            self.ring.restore(&Checkpoint { codec: codec.to_vec(), owed, exact }, caller)
+        })
     }
 
     fn note_ignored_load(&self, py: Python<'_>, exact: bool) {
@@ -436,7 +473,7 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, model_step, round, notes, flushed, absent, report }: Step,
+        Step { number, model_step, round, notes, flushed, is_owed, absent, report }: Step,
     ) -> PyResult<Py<PyAny>> {
         let notes = notes.by_name(&round).into_py_dict(py)?.unbind();
         let Round { members, skipped, refusal, .. } = round;
@@ -471,6 +508,7 @@ impl Ring {
             skipped,
             notes,
             flushed,
+            is_owed,
             absent,
             attempts,
             measures,

@@ -187,6 +187,12 @@ impl Scenario {
         Self { straggler: None, ..scenario }
     }
 
+    /// Whether its flushes are owed rounds, as under an optimizer. No script's are, since it has
+    /// no random faults.
+    pub fn has_owed_sums(&self) -> bool {
+        self.shares_model && !self.fault_count.is_multiple_of(2)
+    }
+
     pub fn is_sick(&self) -> bool {
         !self.sickness.trainers.is_empty() || !self.sickness.links.is_empty()
     }

@@ -65,6 +65,9 @@ pub struct Stats {
     pub leaves: u64,
     /// Counted once for each member of the flush, and each worker that loads the checkpoint.
     pub flushes: u64,
+    /// Counted once for each caller that is given one.
+    pub owed_rounds: u64,
+    pub copies_with_an_owed_sum: u64,
     pub loads: u64,
     /// Members that had a copy from just before a rollback.
     pub stale_copies: u64,
@@ -129,6 +132,8 @@ impl Stats {
         self.waits_for_siblings += other.waits_for_siblings;
         self.replays += other.replays;
         self.flushes += other.flushes;
+        self.owed_rounds += other.owed_rounds;
+        self.copies_with_an_owed_sum += other.copies_with_an_owed_sum;
         self.loads += other.loads;
         self.stale_copies += other.stale_copies;
         self.counted_before_a_copy += other.counted_before_a_copy;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 
-use ringsum_protocol::{Attempt, Position, ResultDigest};
+use ringsum_protocol::{Attempt, Owed, Position, ResultDigest};
 
 use crate::rng::mix;
 use crate::toy::Toy;
@@ -34,6 +34,22 @@ pub enum Token {
 }
 
 impl Token {
+    /// The owed sum of the checkpoint whose load begins this epoch. Every other one has none.
+    pub fn loaded_in(epoch: u64) -> Vec<Self> {
+        let count = if epoch.is_multiple_of(2) { 0 } else { 5 };
+        Vec::from_iter((0..count).map(|at| Self::Crumb((1 << 62) + 8 * epoch + at)))
+    }
+
+    /// As an owed sum. It has only crumbs, since no bulk stays in a residual.
+    pub fn owe(tokens: &[Self]) -> Owed {
+        let values = tokens.iter().flat_map(|token| token.gradient().to_le_bytes()).collect();
+        Owed { values, digest: tokens.iter().fold(1, |hash, token| mix(hash ^ token.gradient())) }
+    }
+
+    pub fn owed_in(values: &[u8]) -> Vec<Self> {
+        values.as_chunks().0.iter().map(|&bytes| Self::Crumb(u64::from_le_bytes(bytes))).collect()
+    }
+
     pub fn gradient(self) -> u64 {
         let (Self::Bulk(gradient) | Self::Crumb(gradient)) = self;
         gradient
@@ -72,6 +88,8 @@ pub struct Contribution {
     /// Of the model that it takes part with.
     pub epoch: u64,
     pub residual_before: Vec<Token>,
+    /// What it took of the owed sum.
+    pub share: Vec<Token>,
     pub residual_after: Vec<Token>,
 }
 
@@ -84,6 +102,8 @@ pub struct Outcome {
     pub notes: BTreeMap<Name, Vec<u8>>,
     /// Sorted. `None` for a refusal.
     pub sum: Option<Rc<[Token]>>,
+    /// The sum has gone to no caller.
+    pub is_owed: bool,
     pub result: ResultDigest,
     pub after: Position,
 }
@@ -98,6 +118,7 @@ impl Outcome {
             skipped: round.skipped.iter().map(|name| Name::parse(name)).collect(),
             notes: notes.map(|(name, note)| (Name::parse(name), note.to_vec())).collect(),
             sum: sums.as_ref().map(|sums| sums.0.clone()),
+            is_owed: at.is_owed_round(),
             result: round.result,
             after: at.after(round.ring, round.result),
         }

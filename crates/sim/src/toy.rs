@@ -8,7 +8,8 @@ use std::sync::Arc;
 use ringsum_engine::{Chunk, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::{
-    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Keeper, Position, Settlement, Summary,
+    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Keeper, Owed, Position, Settlement,
+    Summary,
 };
 
 use crate::checker::promise;
@@ -87,7 +88,7 @@ impl Shape for Widened {
 
 /// Sorted.
 #[derive(Clone, Default)]
-pub struct Sums(pub Rc<[Token]>);
+pub struct Sums(pub Rc<[Token]>, Option<Owed>);
 
 impl ringsum_protocol::Sums for Sums {
     fn footprint(&self) -> usize {
@@ -96,6 +97,10 @@ impl ringsum_protocol::Sums for Sums {
 
     fn energy(&self) -> f64 {
         0.0
+    }
+
+    fn owed(&self) -> Option<&Owed> {
+        self.1.as_ref()
     }
 }
 
@@ -116,6 +121,9 @@ pub struct Toy {
     /// Of the codec: a hash of every sum since the last checkpoint.
     state: u64,
     is_flush: bool,
+    owed: Option<Owed>,
+    /// Its part of that, in the attempt under way.
+    share: Vec<Token>,
     /// Each epoch has messages of another length.
     pub widens: bool,
     /// To the attempt under way.
@@ -147,6 +155,8 @@ impl Toy {
             epoch: 0,
             state: 0,
             is_flush: false,
+            owed: None,
+            share: Vec::new(),
             widens: false,
             contribution: RefCell::default(),
             effects: RefCell::default(),
@@ -294,6 +304,8 @@ impl Backend for Toy {
         let mut sum =
             Vec::from_iter(residual.tokens.iter().copied().filter(|t| is_live && is_here(t)));
         ours.residual_before.extend(&sum);
+        ours.share.extend(self.share.iter().copied().filter(is_here));
+        sum.extend(self.share.iter().copied().filter(is_here));
         sum.extend(gradient.into_iter().flat_map(Gradient::tokens).filter(is_here));
         sum.extend(self.tokens_in(children));
         ours.residual_after.extend(sum.extract_if(.., |token| {
@@ -323,20 +335,35 @@ impl Backend for Toy {
         *sums = self.replay(at, result, is_partial);
     }
 
-    fn replay(&mut self, _: Position, result: &[Frame], is_partial: bool) -> Sums {
+    fn replay(&mut self, at: Position, result: &[Frame], is_partial: bool) -> Sums {
         let mut sum = self.tokens_in(result);
         sum.sort_unstable();
         let start = mix(self.state ^ u64::from(is_partial));
         self.state = sum.iter().fold(start, |hash, token| mix(hash ^ token.gradient()));
-        Sums(sum.into())
+        self.owed = at.is_owed_round().then(|| Token::owe(&sum));
+        Sums(sum.into(), self.owed.clone())
     }
 
     fn is_flush(&self, at: Position) -> bool {
         at.is_flush()
     }
 
+    fn owed(&self) -> Option<&Owed> {
+        self.owed.as_ref()
+    }
+
+    fn set_owed(&mut self, owed: Option<Owed>) {
+        self.owed = owed;
+    }
+
+    fn take_seat(&mut self, rank: usize, members: usize) {
+        let tokens = self.owed.iter().flat_map(|owed| Token::owed_in(&owed.values));
+        self.share = tokens.skip(rank).step_by(members).collect();
+    }
+
     fn state_digest(&self) -> u64 {
-        mix(self.state ^ mix(self.epoch)) ^ u64::from(self.diverges.take())
+        let owed = self.owed.as_ref().map_or(0, |owed| owed.digest);
+        mix(self.state ^ mix(self.epoch) ^ owed) ^ u64::from(self.diverges.take())
     }
 
     fn save_codec(&self, _: u64) -> Vec<u8> {

@@ -48,10 +48,12 @@ class Outcomes:
         # A new dict, since earlier reports still look at the old one.
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
-        self._growth.note(report, raw.waiting_share)
+        if not raw.is_owed:
+            self._growth.note(report, raw.waiting_share)
         self._outliers.note(raw.model_step, report)
         widened = {names[number]: bits for number, bits in raw.widened}
         self._widths.note(raw.model_step, widened)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
-        return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)
+        rest = skipped, raw.flushed, raw.notes, absent, raw.is_owed
+        return Step(raw.number, raw.members, sums, report, *rest)

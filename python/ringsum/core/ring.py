@@ -13,6 +13,7 @@ from ringsum import _core
 from ringsum.core.errors import BadInput, Error
 from ringsum.core.handle import Handle, is_failure
 from ringsum.core.outputs import Outputs
+from ringsum.core.owed import Owed
 from ringsum.core.pending import Pending, as_note
 from ringsum.core.record import Scribe
 from ringsum.core.reporting import report_closed, report_failure, report_open
@@ -71,6 +72,7 @@ class Ring:
         self._handle = Handle(core, settings, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
+        self._owed = Owed(self._tensors, self.tensor_bits)
         report_open(settings.job, id(self))
 
     def allreduce(self, gradients: Mapping[str, Array], *, note: bytes | None = None) -> Step:
@@ -121,6 +123,18 @@ class Ring:
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
+
+    def request_owed_round(self) -> None:
+        """For `ringsum.torch`: has an owed round follow the next round. One request is enough.
+
+        That round takes no gradient. It adds up the residuals, and `state_dict` then holds the sum.
+        """
+        self._core.request_owed_round()
+
+    @property
+    def is_owed_round_next(self) -> bool:
+        """It is the same on every worker that has been given the same rounds."""
+        return self._core.is_owed_round_next()
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
         """Says that the model has made so many steps, as after a resume. Call it between steps.
@@ -181,6 +195,7 @@ class Ring:
             )
         with self._handle.call():
             self._core.discard(number, [self._tensors.index[name] for name in names])
+            self._owed.note_discard(self.next_step, names)
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
@@ -287,7 +302,8 @@ class Ring:
         """What a checkpoint needs of the ring. It is small, and the same on every worker.
 
         It holds no residual. It is `exact` if they were all zero, as they are straight after a
-        flush with nobody evicted. Resuming from any other writes them off aloud.
+        flush with nobody evicted. Resuming from any other writes them off aloud. Under
+        `ringsum.torch` a flush keeps their sum, which is then here as `owed`, by tensor.
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
@@ -299,8 +315,9 @@ class Ring:
                 "overwritten and must not be saved; call catch_up() first, or restart it"
             )
         self._rounds.check_nothing_unclaimed()
-        codec, exact = self._core.checkpoint()
-        return {"step": self.next_step, "codec": codec, "exact": exact}
+        (codec, exact, owed), step = self._core.checkpoint(), self.next_step
+        state = {"step": step, "codec": codec, "exact": exact}
+        return state if owed is None else state | {"owed": self._owed.by_name(owed, step)}
 
     def _checkpoint_lens(self) -> list[int]:
         return self._core.checkpoint_lens()
@@ -316,12 +333,13 @@ class Ring:
         """
         if not isinstance(state, Mapping) or not {"codec", "exact"} <= state.keys():
             raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
-        rounds = self._rounds
+        owed, is_whole = self._owed.by_number(state.get("owed") or {})
+        rounds, is_exact = self._rounds, bool(state["exact"]) and is_whole
         is_first_load = rounds.copies.is_watching and rounds.may_be_resuming
         if self.joined_late and (self.last_outcome is None or is_first_load):
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
             with self._handle.call():
-                self._core.note_ignored_load(bool(state["exact"]))
+                self._core.note_ignored_load(is_exact)
                 rounds.copies.undo_load()
             rounds.may_be_resuming = False  # Last, for a call that is repeated.
             return
@@ -330,7 +348,8 @@ class Ring:
         is_of_now = state.get("step", self.next_step) == self.next_step
         with self._handle.call():
             rounds.replays.note_load(is_unproven=is_of_now and self._state is not None)
-            self._core.restore(state["codec"], bool(state["exact"]))
+            self._core.restore(state["codec"], is_exact, owed)
+            self._owed.note_load()
         rounds.copies.trust()
         rounds.may_be_resuming = False
 

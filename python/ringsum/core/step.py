@@ -126,3 +126,5 @@ class Step:
     """Each worker's note, in the ring's order. One that was late, or gave none, is left out."""
     absent: frozenset[str] = field(default=frozenset(), repr=False)
     """The tensors that no member added. Unless the step is `flushed`, their sums are zero."""
+    is_owed: bool = field(default=False, repr=False)
+    """For `ringsum.torch`: it was an owed round, which has no members and no sums."""

@@ -205,6 +205,7 @@ pub struct Consensus {
     ended: MemberSet,
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
+    pub(crate) owed: crate::owed::Wish,
     leaving: Leaving,
     stay: Stay,
     lockstep: Lockstep,
@@ -260,6 +261,7 @@ impl Consensus {
             proposals: Vec::new(),
             ended: MemberSet::default(),
             flushes: BTreeSet::new(),
+            owed: Default::default(),
             leaving: Leaving::No,
             stay: Stay::default(),
             lockstep: Lockstep { patience: DEFAULT_PATIENCE, ..Lockstep::default() },

@@ -85,11 +85,13 @@ impl Consensus {
         let us_if = |is_so: bool| is_so.then_some(self.rank).into_iter().collect();
         let is_late = self.role() == Role::Abstains;
         let mut due = self.flushes.range(..=self.position.step + 1);
+        let (leaves, leaves_owing) = (self.needs_flush_to_leave(), self.owed.is_way_out);
         Roll {
             late: us_if(is_late),
             abstained: us_if(is_late || !has_gradient),
-            asks_flush: self.needs_flush_to_leave()
+            asks_flush: (leaves && !leaves_owing)
                 || due.any(|&step| Some(step) > self.position.flush),
+            asks_owed: (leaves && leaves_owing) || self.owed.is_due(self.position),
             has_stayer: !self.is_leaving(),
             ..Roll::default()
         }

@@ -8,6 +8,7 @@ const SUM: ResultDigest = ResultDigest {
     refused: false,
     mixed: false,
     asks_flush: false,
+    asks_owed: false,
     flushed: false,
     exact: false,
     epoch: 0,

@@ -18,6 +18,7 @@ use crate::catch_up::Unreplayable;
 use crate::error::{CallerError, Error};
 use crate::history::shard::{Round, Shard, verified_result};
 use crate::notes::Notes;
+use crate::owed::Owed;
 use crate::rendezvous::SILENT_FOR;
 use crate::skipping::Role;
 use crate::transfer;
@@ -39,6 +40,7 @@ const NO_DONOR: &str =
 #[derive(Clone, Debug)]
 pub struct Checkpoint {
     pub codec: Vec<u8>,
+    pub owed: Option<Owed>,
     /// Every residual was zero, so a job that resumes from it loses nothing.
     pub exact: bool,
 }
@@ -79,11 +81,12 @@ pub enum Turn<B: Backend> {
 
 pub enum Task<B: Backend> {
     /// On the model, which is that of `seen`. `codec` is the state to describe with it, unless that
-    /// has moved on. To finish a model that was fetched is also to load its state into the backend.
+    /// has moved on, and so is `owed`. To finish a model that was fetched is also to load its state into the backend.
     Transfer {
         task: transfer::Task,
         seen: Position,
         codec: Option<Bytes>,
+        owed: Option<Owed>,
     },
     /// The sums of a step that we were late for, to where the caller reads them.
     Decode(B::Sums),
@@ -293,7 +296,7 @@ impl Call {
             Describe => worker.snapshots.earlier_codecs.get(&seen.round).cloned(),
             _ => None,
         };
-        Some(Task::Transfer { task, seen, codec })
+        Some(Task::Transfer { task, seen, codec, owed: worker.delivery.owed.clone() })
     }
 
     /// Whether we are in the middle of loading a model. A worker that is left with half of one, and
@@ -485,7 +488,7 @@ fn adopt<B: Backend>(worker: &mut Worker<B>, position: Position) -> bool {
         if position.round != worker.delivery.seen.round {
             worker.copied_at = Some(position.round);
         }
-        worker.delivery.jump_to(position);
+        worker.delivery.jump_to(position, worker.backend.read().owed().cloned());
         worker.catch_up.snapshot_loaded(position);
     }
     is_believed
@@ -541,7 +544,10 @@ fn restore<B: Backend>(
     }
     let mut backend = worker.backend.write();
     backend.load_codec(seen.step, &checkpoint.codec).map_err(Error::Failed)?;
-    let was_exact = seen.is_exact(backend.epoch());
+    let stays = |ours: &Owed| checkpoint.owed.as_ref().is_some_and(|it| it.values == ours.values);
+    let was_exact = seen.is_exact(backend.epoch()) && backend.owed().is_none_or(stays);
+    backend.set_owed(checkpoint.owed.clone());
+    worker.delivery.owed.clone_from(&checkpoint.owed);
     backend.set_epoch(seen.next_epoch());
     drop(backend);
     worker.snapshots.machine.drop_snapshots();
@@ -557,8 +563,8 @@ fn loss_by_a_load(is_checkpoint_exact: bool, was_exact: bool) -> Option<&'static
         (true, true) => None,
         (true, false) => Some("the job has gone back to a checkpoint"),
         (false, _) => Some(
-            "the checkpoint holds none, and was not taken straight after a flush. That costs about \
-             one step's gradient; a Job's pause avoids it, as does a ring's request_flush()",
+            "the checkpoint does not hold them. That costs about one step's gradient; a Job's pause \
+             avoids it, as does a flush just before the save",
         ),
     }
 }
@@ -600,7 +606,8 @@ impl<B: Backend> Worker<B> {
         let (backend, seen) = ((!self.settling.is_busy).then(|| self.backend.read())?, self.seen());
         let codec = self.delivery.codec_before_backlog().cloned();
         let codec = codec.unwrap_or_else(|| backend.save_codec(seen.step));
-        Some(Ok(Checkpoint { codec, exact: seen.is_exact(backend.epoch()) }))
+        let owed = self.delivery.owed.clone();
+        Some(Ok(Checkpoint { codec, owed, exact: seen.is_exact(backend.epoch()) }))
     }
 }
 

@@ -15,6 +15,7 @@ use crate::backend::{Backend, Sums};
 use crate::commit_tree::Summary;
 use crate::history::shard::Round;
 use crate::notes::Notes;
+use crate::owed::Owed;
 use crate::refusal::Refusal;
 use crate::view::Position;
 
@@ -83,6 +84,8 @@ struct Skipped<B: Backend> {
 pub(super) struct Delivery<B: Backend> {
     pub submission: Option<Submission<B>>,
     pub seen: Position,
+    /// As of `seen`.
+    pub owed: Option<Owed>,
     /// The round of a gradient whose call loaded a model, and was interrupted before it could say so.
     /// Until the caller has been told, whatever it hands in may be that gradient.
     pub untold: Option<u64>,
@@ -99,6 +102,7 @@ impl<B: Backend> Delivery<B> {
         Self {
             submission: None,
             seen,
+            owed: None,
             untold: None,
             next: None,
             backlog: VecDeque::new(),
@@ -124,7 +128,10 @@ impl<B: Backend> Delivery<B> {
 
     /// Returns whether the tensor is new to a submission.
     pub fn supply(&mut self, tensor: usize, gradient: B::Gradient) -> bool {
-        let Some(submission) = &mut self.submission else { return false };
+        let takes_gradients = !self.seen.is_owed_round();
+        let Some(submission) = self.submission.as_mut().filter(|_| takes_gradients) else {
+            return false;
+        };
         let is_omitted = submission.omitted.get(tensor) == Some(&true);
         assert!(!is_omitted, "its chunks may have left without it");
         // A caller that was interrupted cannot know whether it has added the tensor already.
@@ -185,12 +192,15 @@ impl<B: Backend> Delivery<B> {
         let outcome = self.next.take()?;
         assert_eq!(self.seen.round, outcome.round.number, "the caller sees rounds in order");
         self.seen = self.seen.after(outcome.round.ring, outcome.round.result);
+        if let Some(sums) = &outcome.sums {
+            self.owed = sums.owed().cloned();
+        }
         Some(Outcome { attempts: self.attempts(), ..outcome })
     }
 
     /// The caller's model is now that of `position`.
-    pub fn jump_to(&mut self, position: Position) {
-        (self.seen, self.next) = (position, None);
+    pub fn jump_to(&mut self, position: Position, owed: Option<Owed>) {
+        (self.seen, self.owed, self.next) = (position, owed, None);
         self.clear_backlog();
     }
 

@@ -141,7 +141,9 @@ impl<B: Backend> Worker<B> {
         // In a job that shares no model, a newcomer needs only the codec, and our caller plays no part.
         let (position, ring) = (self.consensus.position(), self.consensus.view().ring);
         let can_offer = self.is_caught_up() && position.round >= wish.not_before;
-        Ok(self.backend.try_read().filter(|_| can_offer).map_or(Response::Unready, |backend| {
+        // An owed sum travels only with a model, and lasts for one step.
+        let backend = self.backend.try_read().filter(|it| can_offer && it.owed().is_none());
+        Ok(backend.map_or(Response::Unready, |backend| {
             let manifest = Manifest::of_codec(position, backend.save_state(position.step).into());
             Response::Offer { manifest, ring, relay: None }
         }))
@@ -212,7 +214,7 @@ impl<B: Backend> Worker<B> {
         Ok(())
     }
 
-    /// The tensor is dropped if no gradient has been begun.
+    /// The tensor is dropped if no gradient has been begun, or the round is an owed one.
     pub fn supply(&mut self, tensor: usize, gradient: B::Gradient, now: Duration) {
         if self.delivery.supply(tensor, gradient) {
             self.exchange.run().into_iter().for_each(|run| run.supply(tensor, now));
@@ -317,6 +319,21 @@ impl<B: Backend> Worker<B> {
     /// See [`Consensus::request_flush`].
     pub fn request_flush(&mut self, step: Option<u64>) {
         self.consensus.request_flush(step);
+    }
+
+    /// Asks that an [owed](crate::Owed) round follow the caller's next, unless that is one itself.
+    pub fn request_owed_round(&mut self) {
+        self.consensus.owed.since = Some(self.delivery.seen.round);
+    }
+
+    /// From now on, to leave is to ask for an owed round, and not for a flush.
+    pub fn leave_by_owed_round(&mut self) {
+        self.consensus.owed.is_way_out = true;
+    }
+
+    /// As of the last round that the caller was given.
+    pub fn owed(&self) -> Option<&crate::Owed> {
+        self.delivery.owed.as_ref()
     }
 
     /// The caller's model has made so many steps, and its next round is for this.

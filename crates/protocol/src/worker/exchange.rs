@@ -169,6 +169,7 @@ impl<B: Backend> Reduction<B> {
             _ => return,
         };
         let abstains = submission.is_none();
+        backend.write().take_seat(membership.rank, membership.names.len());
         let routing = backend.write().begin(consensus.position(), &membership.routing, !abstains);
         let (digests, mut run) = (vec![0; routing.chunks.len()], Run::new(routing, now));
         let mut is_finished = true;
@@ -361,12 +362,14 @@ impl<B: Backend> Reduction<B> {
         let rest_digest = sum_of(digests[HELD_CHUNK + 1..].iter().copied());
         let abstained = roll.abstained();
         let stays_exact = at.is_exact(epoch)
+            && backend.owed().is_none()
             && (abstained.len() == membership.names.len() || backend.has_only_exact_sums());
         let result = ResultDigest {
             digest: result_digest(digests[HELD_CHUNK], rest_digest, state_digest),
             refused: refusal.is_some(),
             mixed: roll.is_mixed(),
             asks_flush: roll.asks_flush,
+            asks_owed: roll.asks_owed,
             flushed,
             exact: stays_exact || (flushed && membership.view.holds_all_residuals(epoch)),
             epoch,

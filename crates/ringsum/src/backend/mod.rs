@@ -7,6 +7,7 @@ mod gpus;
 mod holdbacks;
 mod keeper;
 mod outputs;
+pub(crate) mod owed;
 mod requests;
 mod result;
 mod shares;

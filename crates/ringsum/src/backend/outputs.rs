@@ -61,14 +61,18 @@ impl Outputs {
     pub fn new(layout: &Layout, divisor: Option<usize>) -> io::Result<Self> {
         // A caller with a divisor will divert nearly everything, and untouched pages cost nothing.
         let allocate = if divisor.is_some() { Floats::untouched } else { Floats::zeroed };
-        Ok(Self {
-            sums: Arc::new(allocate(layout.buffer_len())?),
+        Ok(Self::with_sums(layout, divisor, allocate(layout.buffer_len())?))
+    }
+
+    pub(super) fn with_sums(layout: &Layout, divisor: Option<usize>, sums: Floats) -> Self {
+        Self {
+            sums: Arc::new(sums),
             gpus: OnceLock::new(),
             divisor: divisor.map(|tensor| layout.tensor_blocks(tensor).start),
             destinations: layout.tensors().iter().map(|_| Mutex::new(Destination::Sums)).collect(),
             open: Mutex::new((1.0, None)),
             is_intact: AtomicBool::new(false),
-        })
+        }
     }
 
     pub fn divisor_block(&self) -> Option<usize> {

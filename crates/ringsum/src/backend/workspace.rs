@@ -13,12 +13,15 @@ use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, 
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::{digest, encode};
-use ringsum_protocol::{Backend, BadValue, Encoded, Extent, Frame, Keeper, Position, Summary};
+use ringsum_protocol::{
+    Backend, BadValue, Encoded, Extent, Frame, Keeper, Owed, Position, Summary,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
 use super::discard::Discard;
 use super::holdbacks::Holdbacks;
+use super::owed::{self, Share};
 use super::requests::Requests;
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
@@ -78,11 +81,18 @@ pub struct Sums {
     values: usize,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
+    owed: Option<Owed>,
 }
 
 impl ringsum_protocol::Sums for Sums {
     fn footprint(&self) -> usize {
-        BYTES_PER_TENSOR * self.measures.len() + self.result.as_ref().map_or(0, |r| r.footprint())
+        BYTES_PER_TENSOR * self.measures.len()
+            + self.result.as_ref().map_or(0, |r| r.footprint())
+            + self.owed.as_ref().map_or(0, |owed| owed.values.len())
+    }
+
+    fn owed(&self) -> Option<&Owed> {
+        self.owed.as_ref()
     }
 
     fn energy(&self) -> f64 {
@@ -164,6 +174,11 @@ pub struct Workspace {
     /// The other processes of a replica, and their part in the attempt under way.
     shares: Option<Arc<Shares>>,
     sharing: Option<Sharing>,
+    owed: Option<Owed>,
+    /// Where the attempt under way decodes to, if it is an owed round.
+    owed_room: Option<Outputs>,
+    /// Of the attempt under way.
+    members: usize,
 }
 
 impl Workspace {
@@ -193,6 +208,9 @@ impl Workspace {
             threads: 1,
             shares: None,
             sharing: None,
+            owed: None,
+            owed_room: None,
+            members: 1,
         })
     }
 
@@ -346,12 +364,22 @@ impl Workspace {
             widened: codec.widened(),
             turn: Turn::of(codec),
             result: None,
+            owed: None,
         }
+    }
+
+    /// A step has used the owed sum up. If it was an owed round, it has decoded the next.
+    fn renew_owed(&mut self, sums: &mut Sums) {
+        // SAFETY: `&mut self` excludes any job, and the room is dropped.
+        sums.owed = self.owed_room.take().map(|room| unsafe { owed::freeze(room.sums, 0) });
+        self.residual.share = None;
+        self.owed.clone_from(&sums.owed);
     }
 
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
     fn keep(&self, at: Position, result: &[Frame], is_delivered: bool) -> Option<Arc<StepResult>> {
-        (!is_delivered || self.outputs.divisor_block().is_some()).then(|| {
+        let is_wanted = !is_delivered || self.outputs.divisor_block().is_some();
+        (is_wanted && !at.is_owed_round()).then(|| {
             Arc::new(StepResult {
                 codec_step: self.codec_step(at.step),
                 is_flush: at.is_flush(),
@@ -374,6 +402,9 @@ impl Backend for Workspace {
         self.holdbacks.begin(&routing.chunks, self.shares.is_some());
         self.delivers = delivers;
         self.apply_discards(at.step);
+        self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
+        self.residual.share =
+            self.owed.clone().map(|owed| Share::new(owed, self.members, &mut self.codec));
         self.requests.get_mut().apply(&mut self.codec);
         let mut routes = routing.chunks.iter().map(|chunk| &chunk.route);
         self.is_alone = routes.all(|route| route.parent.is_none() && route.children.is_empty());
@@ -461,6 +492,10 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
+        if let Some(owed) = &self.owed_room {
+            // SAFETY: as below.
+            return unsafe { owed.decode(codec, step, blocks, result, None) };
+        }
         if self.delivered.lock().remove(&blocks)
             || self.decode_elsewhere(step, chunk, result, room.is_some()).is_some()
         {
@@ -503,6 +538,7 @@ impl Backend for Workspace {
         if !self.codec.layout().is_usual() {
             *self.spent.get_mut() = result.to_vec();
         }
+        self.renew_owed(sums);
         self.overflows = 0;
         self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
         let fates = self.codec.fates();
@@ -516,10 +552,12 @@ impl Backend for Workspace {
     fn replay(&mut self, at: Position, frames: &[Frame], is_partial: bool) -> Sums {
         let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
         begin(&mut self.codec, at.is_flush());
+        self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
+        let outputs = self.owed_room.as_ref().unwrap_or(&self.outputs);
         // SAFETY: `&mut self` excludes any job.
-        let measures =
-            unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
-        let sums = Sums { result, ..self.sums(measures) };
+        let measures = unsafe { decode_all(&self.codec, step, frames, outputs, self.threads) };
+        let mut sums = Sums { result, ..self.sums(measures) };
+        self.renew_owed(&mut sums);
         self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
         self.end_step(is_partial);
         sums
@@ -530,8 +568,21 @@ impl Backend for Workspace {
         at.is_flush() || (0..layout.tensors().len()).all(|tensor| layout.usual_bits(tensor) == 32)
     }
 
+    fn owed(&self) -> Option<&Owed> {
+        self.owed.as_ref()
+    }
+
+    fn set_owed(&mut self, owed: Option<Owed>) {
+        self.owed = owed;
+    }
+
+    fn take_seat(&mut self, _: usize, members: usize) {
+        self.members = members;
+    }
+
     fn state_digest(&self) -> u64 {
-        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch))
+        let owed = self.owed.as_ref().map(|owed| owed.digest);
+        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch, owed))
     }
 
     fn save_codec(&self, step: u64) -> Vec<u8> {

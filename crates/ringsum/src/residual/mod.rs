@@ -24,6 +24,7 @@ use self::folder::{check_room, shared_memory};
 use self::pieces::Piece;
 pub use self::roster::Roster;
 use self::slot::{Home, Slot, UNWRITTEN};
+use crate::backend::owed::Share;
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::{Level, Log};
@@ -41,6 +42,8 @@ pub struct Residual {
     pub epoch: u64,
     /// Of the latest view. It goes into the files with each version.
     pub roster: Arc<Mutex<Roster>>,
+    /// Of the owed sum, which the attempt under way adds to what it reads.
+    pub share: Option<Share>,
     log: Log,
 }
 
@@ -101,7 +104,7 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual = Self { slots, current: None, epoch: 0, roster, log };
+        let mut residual = Self { slots, current: None, epoch: 0, roster, share: None, log };
         residual.recall(codec);
         Ok(residual)
     }
@@ -229,6 +232,12 @@ impl Residual {
     /// What an attempt feeds back for these values: zeros, if they have changed since they were
     /// staged. If the attempt commits, [`Residual::loss`] then says so.
     pub fn checked_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+        let mut values = self.intact_values(codec, range.clone());
+        self.share.iter().for_each(|share| share.add_to(values.to_mut(), range.clone()));
+        values
+    }
+
+    fn intact_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
         let is_intact = |piece: &Piece| {
             // SAFETY: as in `values`.
             let values = unsafe { self.file_of(piece).slice(piece.values.clone()) };
@@ -249,7 +258,7 @@ impl Residual {
 
     /// A chunk's values, unread, and the checksum that they must have, if it was staged as one.
     pub fn unchecked_values(&self, chunk: Range<usize>) -> Option<(&[f32], u64)> {
-        let pieces = self.live(self.epoch)?.pieces();
+        let pieces = self.live(self.epoch).filter(|_| self.share.is_none())?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         // SAFETY: as in `values`.
         Some((unsafe { self.file_of(piece).slice(chunk) }, piece.checksum))
@@ -303,7 +312,7 @@ impl Residual {
     /// Makes a chunk part of the next version where it lies, unread, and returns its checksum and
     /// energy. That works only if it was staged as just this chunk.
     pub fn leave_in_place(&self, chunk: Range<usize>) -> Option<(u64, f64)> {
-        let pieces = self.live(self.epoch)?.pieces();
+        let pieces = self.live(self.epoch).filter(|_| self.share.is_none())?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         let staged = Piece { is_borrowed: !piece.is_borrowed, ..piece.clone() };
         self.slots[self.spare()].note_staged(staged);

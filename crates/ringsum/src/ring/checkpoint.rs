@@ -1,9 +1,14 @@
-//! Checkpoints. They hold the state that all members share, and no residual.
+//! Checkpoints. They hold the state that all members share, which has the owed sum and no residual.
 
-use ringsum_protocol::{Checkpoint, Goal, Worker};
+use std::sync::Arc;
+
+use ringsum_protocol::{Checkpoint, Goal, Owed, Worker};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Ring};
 use crate::Error;
+use crate::backend::owed;
+use crate::floats::Floats;
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -30,6 +35,18 @@ impl Ring {
         self.node.state.lock().worker.copied_at()
     }
 
+    /// An owed sum for a [`Checkpoint`], which has the values of these tensors, and else zeros.
+    pub fn owed_sum(&self, tensors: &[(usize, &[f32])]) -> Result<Owed, Error> {
+        let room = Floats::on_demand(self.layout().buffer_len());
+        let mut sum = room.map_err(|error| Error::Failed(error.to_string()))?;
+        for &(tensor, values) in tensors {
+            sum.all_mut()[self.layout().tensor_values(tensor)].copy_from_slice(values);
+        }
+        let digest = xxh3_64(bytemuck::cast_slice(sum.all_mut()));
+        // SAFETY: we give up the only way to write to them.
+        Ok(unsafe { owed::freeze(Arc::new(sum), digest) })
+    }
+
     /// See [`Goal::Restore`].
     pub fn restore(&self, checkpoint: &Checkpoint, caller: &mut dyn Caller) -> Result<(), Error> {
         self.call(Goal::Restore(checkpoint.clone()), caller).map(drop)
@@ -45,7 +62,8 @@ impl Ring {
         self.node.update(|state, _| state.worker.write_off(worker, norm, why));
     }
 
-    /// A copy of the residual that counts, as far as this worker knows.
+    /// A copy of the residual that counts, as far as this worker knows, with a member's share of
+    /// the owed sum.
     pub fn residual(&self, caller: &mut dyn Caller) -> Result<Vec<f32>, Error> {
         let mut copy = vec![0.0; self.layout().buffer_len()];
         // It starts again if the residual changes meanwhile.
@@ -59,6 +77,13 @@ impl Ring {
                 residual.stamp() == stamp
             });
             if is_whole {
+                let state = self.node.state.lock();
+                let consensus = state.worker.consensus();
+                let sum = state.worker.owed().filter(|_| consensus.rank().is_some()).cloned();
+                let members = consensus.view().members.len() as f32;
+                drop(state);
+                sum.iter()
+                    .for_each(|sum| owed::add_share(&mut copy, owed::values_of(sum), members));
                 return Ok(copy);
             }
             caller.check_interrupt().map_err(Error::Caller)?;

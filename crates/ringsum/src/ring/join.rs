@@ -146,6 +146,7 @@ impl Ring {
         Ok(Self {
             node,
             last_result: Mutex::new(None),
+            appendix: Mutex::default(),
             finishing: Mutex::new(None),
             runtime,
             is_cancelled,

@@ -4,6 +4,7 @@ mod checkpoint;
 mod join;
 mod lockstep;
 mod outputs;
+mod owed;
 mod saves;
 mod snapshot;
 mod step;
@@ -52,6 +53,7 @@ pub struct Ring {
     last_result: Mutex<Option<Arc<StepResult>>>,
     /// Begun by [`Ring::hand_in`]. To the worker, its caller is merely slow to take a turn.
     finishing: Mutex<Option<Call>>,
+    appendix: Mutex<owed::Appendix>,
     runtime: Mutex<Option<Runtime>>,
     is_cancelled: AtomicBool,
     saves: Mutex<saves::Saves>,
@@ -268,6 +270,7 @@ impl Ring {
             drop(node.workspace.write());
         }
         if was_at_rest {
+            self.appendix.lock().owed = None;
             caller.state().release();
         }
         result.map_err(explain)
@@ -276,8 +279,8 @@ impl Ring {
     fn perform(&self, task: Task<Workspace>, caller: &mut dyn Caller) -> Performed<Workspace> {
         let node = &self.node;
         match task {
-            Task::Transfer { task, seen, codec } => {
-                self.transfer(task, seen, codec, caller.state()).map_or_else(
+            Task::Transfer { task, seen, codec, owed } => {
+                self.transfer(task, seen, (codec, owed), caller.state()).map_or_else(
                     |error| Performed::Raised {
                         is_interrupt: caller.state().is_interrupt(&error),
                         error,
@@ -285,8 +288,9 @@ impl Ring {
                     Performed::Transfer,
                 )
             }
-            Task::Decode(Sums { result, .. }) => {
-                let result = result.expect("the result of a step that was not delivered is kept");
+            // An owed round has no sums.
+            Task::Decode(Sums { result: None, .. }) => Performed::Decoded,
+            Task::Decode(Sums { result: Some(result), .. }) => {
                 // SAFETY: only an attempt with the caller's gradient decodes to the outputs, and there
                 // can be none until the caller has been given this round.
                 unsafe { result.decode(&node.config, &node.outputs, node.threads()) };

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ringsum_protocol::transfer::{Chunk, Chunks, Outcome, Outline, Source, Task};
-use ringsum_protocol::{Backend, Position};
+use ringsum_protocol::{Backend, Owed, Position};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Ring;
+use super::owed::{Appendix, WithOwed};
 use crate::slice_memory::{PIECE_BYTES, SliceMemory};
 use crate::{CallerError, Error};
 
@@ -75,9 +76,14 @@ impl Ring {
         &self,
         task: Task,
         seen: Position,
-        codec: Option<Bytes>,
+        (codec, owed): (Option<Bytes>, Option<Owed>),
         model: &mut dyn SharedState,
     ) -> Result<Outcome, CallerError> {
+        let appendix = &mut *self.appendix.lock();
+        if matches!(task, Task::Describe) {
+            *appendix = Appendix::of(owed);
+        }
+        let model = &mut WithOwed { model, appendix, values: self.layout().buffer_len() };
         Ok(match task {
             Task::Describe => {
                 let codec = codec.ok_or_else(|| failure("its codec has moved on"))?;
@@ -139,6 +145,7 @@ impl Ring {
                 model.finish()?;
                 let mut workspace = self.node.workspace.write();
                 workspace.load_state(outline.position.step, &outline.codec).map_err(failure)?;
+                workspace.set_owed(model.appendix.owed.clone());
                 Outcome::Finished
             }
         })
@@ -185,6 +192,6 @@ fn copy(
     Ok(copies)
 }
 
-fn failure(why: impl ToString) -> CallerError {
+pub(super) fn failure(why: impl ToString) -> CallerError {
     std::sync::Arc::new(Error::Failed(why.to_string()))
 }

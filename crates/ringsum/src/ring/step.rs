@@ -20,6 +20,8 @@ pub struct Step {
     pub notes: Notes,
     /// It left the residuals of its `members` and its `skipped` exactly zero.
     pub flushed: bool,
+    /// It was an [owed](ringsum_protocol::Owed) round, and so has no sums. It is not `flushed`.
+    pub is_owed: bool,
     /// The tensors that no member added. Their sums are written only if the step is a flush.
     pub absent: Vec<usize>,
     /// `None` for a refusal.
@@ -88,6 +90,21 @@ impl Ring {
     /// See [`Consensus::request_flush`](ringsum_protocol::Consensus::request_flush).
     pub fn request_flush(&self, step: Option<u64>) {
         self.node.state.lock().worker.request_flush(step);
+    }
+
+    /// See [`Worker::request_owed_round`](ringsum_protocol::Worker::request_owed_round).
+    pub fn request_owed_round(&self) {
+        self.node.state.lock().worker.request_owed_round();
+    }
+
+    /// See [`Worker::leave_by_owed_round`](ringsum_protocol::Worker::leave_by_owed_round).
+    pub fn leave_by_owed_round(&self) {
+        self.node.state.lock().worker.leave_by_owed_round();
+    }
+
+    /// Whether the next round that the caller will be given is an owed one.
+    pub fn is_owed_round_next(&self) -> bool {
+        self.node.state.lock().worker.seen().is_owed_round()
     }
 
     /// The caller has thrown away these sums of the step that it was last given.
@@ -175,6 +192,7 @@ impl Ring {
         }
         let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
-        Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }
+        let (flushed, is_owed) = (at.is_flush() && !at.is_owed_round(), at.is_owed_round());
+        Step { number: at.step, model_step, round, notes, flushed, is_owed, absent, report }
     }
 }

@@ -1,4 +1,4 @@
-//! Conservation: each token is delivered once, or lies in one residual, or is written off aloud.
+//! Conservation: each token is delivered once, or lies in one residual or in the owed sum, or is written off aloud.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,8 @@ pub struct Ledger {
     doubtful: BTreeMap<Token, Name>,
     /// The write-offs, by ring, that can only be of damage. Their workers still owe all that they hold.
     pub of_damage: BTreeSet<(u32, Name)>,
+    /// The owed sum, sorted. The next step's members must share it out.
+    owed: Vec<Token>,
     write_offs_seen: usize,
     epoch: u64,
 }
@@ -25,11 +27,12 @@ pub struct Ledger {
 impl Ledger {
     /// A round has committed with models of this epoch. Loading a checkpoint announces the loss of
     /// all residuals, unless the position `is_exact`, which [`Ledger::check_exact`] holds it to.
-    pub fn enter_epoch(&mut self, epoch: u64) {
+    pub fn enter_epoch(&mut self, epoch: u64, loads_owed: bool) {
         promise!("agreement", epoch >= self.epoch, "a rollback to epoch {epoch} was undone");
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.debts.clear();
             self.doubtful.clear();
+            self.owed = if loads_owed { Token::loaded_in(epoch) } else { Vec::new() };
         }
     }
 
@@ -45,7 +48,7 @@ impl Ledger {
         &mut self,
         view: &View,
         contributions: &BTreeMap<Name, Contribution>,
-        sum: &[Token],
+        (sum, is_owed): (&[Token], bool),
     ) {
         for lost in &view.write_offs[self.write_offs_seen..] {
             let worker = Name::parse(&lost.worker);
@@ -59,7 +62,10 @@ impl Ledger {
         }
         self.write_offs_seen = view.write_offs.len();
 
-        let mut put_in: Vec<Token> = Vec::new();
+        let mut put_in = Vec::from_iter(contributions.values().flat_map(|it| &it.share).copied());
+        put_in.sort_unstable();
+        let owed = std::mem::replace(&mut self.owed, if is_owed { sum.into() } else { Vec::new() });
+        promise!("conservation", put_in == owed, "{owed:?} was shared out as {put_in:?}");
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {
                 let owed =

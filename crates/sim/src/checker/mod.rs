@@ -55,6 +55,8 @@ pub struct Checker {
     pub unannounced: BTreeSet<Incarnation>,
     /// Those that ever handed in a part without theirs.
     damaged: BTreeSet<Name>,
+    /// The job has owed rounds, and checkpoints with an owed sum.
+    pub has_owed_sums: bool,
     pub lineage: Lineage,
     pub losses: Losses,
 }
@@ -101,8 +103,9 @@ impl Checker {
         }
     }
 
-    /// A member says that these ranks were late. Only a leaver may lack a gradient and not be.
-    pub fn skipped(&self, attempt: Attempt, late: &[usize]) {
+    /// A member says that these ranks were late. Only a leaver may lack a gradient and not be, but
+    /// an owed round takes nobody's.
+    pub fn skipped(&self, &Outcome { attempt, is_owed, .. }: &Outcome, late: &[usize]) {
         let Some(view) = self.view(attempt.ring) else { return };
         let enough = view.members.len() - late.len() >= view.quorum.min_workers;
         promise!("one side", enough, "{attempt:?} skipped {late:?}");
@@ -110,7 +113,7 @@ impl Checker {
         for (worker, Contribution { gradient, .. }) in
             self.contributions.get(&attempt).into_iter().flatten()
         {
-            let is_true = match late.contains(worker) {
+            let is_true = match late.contains(worker) || is_owed {
                 true => gradient.is_none(),
                 false => gradient.is_some() || self.leavers.contains(worker),
             };
@@ -192,9 +195,9 @@ impl Checker {
         let mut epochs = self.contributions[&outcome.attempt].values().map(|given| given.epoch);
         let epoch = epochs.next().expect("a ring has members");
         promise!("agreement", epochs.all(|each| each == epoch), "round {round} mixes two models");
-        self.ledger.enter_epoch(epoch);
+        self.ledger.enter_epoch(epoch, self.has_owed_sums);
         if let Some(sum) = &outcome.sum {
-            self.settle(outcome.attempt, sum);
+            self.settle(outcome.attempt, (sum, outcome.is_owed));
         }
         let is_whole = self.views[&outcome.attempt.ring].absent.is_empty();
         let must_be_exact = outcome.sum.is_some() && outcome.result.flushed && is_whole;
@@ -233,7 +236,7 @@ impl Checker {
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
-    fn settle(&mut self, attempt: Attempt, sum: &[Token]) {
+    fn settle(&mut self, attempt: Attempt, sum: (&[Token], bool)) {
         let last = self.last_sum.replace(attempt).map(|last| last.step);
         let follows = attempt.step == last.map_or(0, |last| last + 1);
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
@@ -279,7 +282,7 @@ impl Checker {
 
     /// A new run begins, and is owed nothing by the last.
     pub fn bootstrapped(&mut self, view: &Arc<View>, founders: &[Founder]) {
-        *self = Self::default();
+        *self = Self { has_owed_sums: self.has_owed_sums, ..Self::default() };
         for Founder { worker, .. } in founders.iter().filter(|founder| founder.leftover != 0.0) {
             let told = view.write_offs.iter().any(|lost| lost.worker == worker.name);
             promise!("conservation", told, "{} lost the last run's residual silently", worker.name);

@@ -115,6 +115,8 @@ impl Env {
             None if seed >= FIRST_WIDE_SEED => Scenario::draw_wide(&mut rng),
             None => Scenario::draw(&mut rng),
         };
+        let mut checker = Checker::default();
+        checker.has_owed_sums = scenario.has_owed_sums();
         Self {
             network: Network::new(scenario.latency, scenario.timing.heartbeat_timeout),
             store: Store::default(),
@@ -122,7 +124,7 @@ impl Env {
             rng,
             agenda: Agenda::default(),
             hosts: Vec::new(),
-            checker: Checker::default(),
+            checker,
             stats: Stats { schedules: 1, ..Stats::default() },
             trace,
             ambush: None,

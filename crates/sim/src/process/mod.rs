@@ -318,7 +318,7 @@ impl Process {
     fn committed(&mut self, record: &Record, env: &mut Env) {
         let latest = self.worker.unseen().max_by_key(|outcome| outcome.at.round);
         let outcome = Rc::new(Outcome::of(latest.expect("it has just committed")));
-        env.checker.skipped(outcome.attempt, &record.late);
+        env.checker.skipped(&outcome, &record.late);
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {

@@ -11,8 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
-    Backend, Call, Checkpoint, Error, Goal, Keeper, NON_FINITE_LIMIT, Performed, Position, Task,
-    Turn,
+    Backend, Call, Checkpoint, Error, Goal, Keeper, NON_FINITE_LIMIT, Owed, Performed, Position,
+    Task, Turn,
 };
 
 use super::Process;
@@ -22,7 +22,7 @@ use crate::checker::promise;
 use crate::env::{Env, host_of};
 use crate::harm::{Harm, Stuck};
 use crate::residual::ResidualFile;
-use crate::tokens::{Gradient, Outcome};
+use crate::tokens::{Gradient, Outcome, Token};
 use crate::toy::Toy;
 
 /// The smallest state that is sent in slices.
@@ -296,6 +296,11 @@ impl Process {
                 env.last_round_seen = env.now();
             }
         }
+        if let Some(sum) = &outcome.sum {
+            let (ours, due) = (self.worker.owed(), outcome.is_owed.then(|| Token::owe(sum)));
+            promise!("checkpoint", ours == due.as_ref(), "it would hold {ours:?}, not {due:?}");
+            env.stats.owed_rounds += u64::from(outcome.is_owed);
+        }
         self.trainer.loads_before = env.loads.get(&next).copied();
     }
 
@@ -360,6 +365,9 @@ impl Process {
             }
             Move::GoOn { .. } if trainer.wants_to_leave => {
                 trainer.flush_awaited_for.get_or_insert(0);
+                if env.checker.has_owed_sums {
+                    self.worker.leave_by_owed_round();
+                }
                 let patience = env.leavers_patience();
                 let (until, stays_until) = (now + patience, now + LONGEST_STAY.min(patience / 2));
                 self.call(Goal::Leave { until, stays_until }, Purpose::Leave, env);
@@ -377,7 +385,10 @@ impl Process {
             }
             Move::Close => self.close(env),
             Move::Restore => {
-                let checkpoint = Checkpoint { codec: vec![7; 8], exact: false };
+                let tokens = Token::loaded_in(self.worker.seen().next_epoch());
+                let has_owed = env.checker.has_owed_sums && !tokens.is_empty();
+                let owed = has_owed.then(|| Token::owe(&tokens));
+                let checkpoint = Checkpoint { codec: vec![7; 8], owed, exact: false };
                 self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
             }
             Move::GoOn { catches_up: true } | Move::CatchUp => {
@@ -411,7 +422,8 @@ impl Process {
                     trainer.stale.push(trainer.computing_since..now);
                 }
                 self.worker.supply(0, gradient, now);
-                gradient.note().into_iter().for_each(|note| self.worker.note(note.into()));
+                let note = gradient.note().filter(|_| !self.worker.seen().is_owed_round());
+                note.into_iter().for_each(|note| self.worker.note(note.into()));
                 env.stats.resumable_calls += u64::from(self.digest(gradient));
                 self.call(Goal::Finish, Purpose::Finish(gradient), env);
             }
@@ -421,11 +433,11 @@ impl Process {
     pub(super) fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
         promise!("lockstep", env.scenario.patience.is_none(), "{:?} replays or copies", self.name);
         match task {
-            Task::Transfer { task, seen, codec } => match (&task, codec) {
+            Task::Transfer { task, seen, codec, owed } => match (&task, codec) {
                 (transfer::Task::Describe, None) => {
                     Performed::Transfer(transfer::Outcome::Failed("its codec has moved on".into()))
                 }
-                (_, codec) => Performed::Transfer(self.transfer(task, seen, codec, env)),
+                (_, codec) => Performed::Transfer(self.transfer(task, seen, (codec, owed), env)),
             },
             Task::Decode(_) => Performed::Decoded,
             Task::Replay(replay) => {
@@ -445,7 +457,7 @@ impl Process {
         &mut self,
         task: transfer::Task,
         seen: Position,
-        codec: Option<Bytes>,
+        (codec, owed): (Option<Bytes>, Option<Owed>),
         env: &mut Env,
     ) -> transfer::Outcome {
         use transfer::{Outcome, Task};
@@ -460,7 +472,8 @@ impl Process {
                 let bytes =
                     if self.consensus().view().run.is_multiple_of(4) { SLICED_BYTES } else { 1 };
                 let codec = codec.unwrap_or_default();
-                Outcome::Described(Outline::new(seen, Bytes::new(), codec, bytes, true))
+                let header = owed.map_or(Vec::new(), |owed| [&[1], &owed.values[..]].concat());
+                Outcome::Described(Outline::new(seen, header.into(), codec, bytes, true))
             }
             Task::Hash(_) => Outcome::Hashed(0),
             Task::Digest { id, indices, .. } => {
@@ -483,6 +496,9 @@ impl Process {
                 let position = outline.position;
                 self.note(env, format_args!("loads a model at round {}", position.round));
                 self.toy.write().load_state(position.step, &outline.codec).expect("it is whole");
+                let owed = outline.header.get(1..).map(Token::owed_in);
+                env.stats.copies_with_an_owed_sum += u64::from(owed.is_some());
+                self.toy.write().set_owed(owed.map(|tokens| Token::owe(&tokens)));
                 env.checker.loaded(self.id(), position);
                 // A copy of the same round may be another model, as after a rollback.
                 if let Some(gradient) = self.trainer.latest.take() {
@@ -532,8 +548,16 @@ impl Process {
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
             Order::Flush => {
-                self.worker.request_flush(None);
-                self.trainer.flush_awaited_for.get_or_insert(0);
+                match env.checker.has_owed_sums {
+                    true => self.worker.request_owed_round(),
+                    false => self.worker.request_flush(None),
+                }
+                // An owed round that it has yet to be given may already be the answer.
+                let is_answered = env.checker.has_owed_sums
+                    && self.consensus().position().owed_round >= Some(self.worker.seen().round);
+                if !is_answered {
+                    self.trainer.flush_awaited_for.get_or_insert(0);
+                }
             }
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);

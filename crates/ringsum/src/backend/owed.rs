@@ -1,0 +1,72 @@
+//! The values of an [`Owed`] sum: float32, laid out as the residual is.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ringsum_codec::{Codec, Fate};
+use ringsum_protocol::Owed;
+
+use super::Outputs;
+use crate::floats::Floats;
+
+struct Frozen(Arc<Floats>);
+
+impl AsRef<[u8]> for Frozen {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: as `freeze` demands.
+        bytemuck::cast_slice(unsafe { self.0.slice(0..self.0.len()) })
+    }
+}
+
+/// # Safety
+/// Nobody may write to the `values` again.
+pub(crate) unsafe fn freeze(values: Arc<Floats>, digest: u64) -> Owed {
+    Owed { values: Bytes::from_owner(Frozen(values)), digest }
+}
+
+pub fn values_of(owed: &Owed) -> &[f32] {
+    bytemuck::cast_slice(&owed.values)
+}
+
+/// Where an owed round's result is decoded to.
+pub(super) fn room(codec: &Codec) -> Outputs {
+    let layout = codec.layout();
+    let sums = Floats::on_demand(layout.buffer_len()).expect("there is address space for it");
+    Outputs::with_sums(layout, codec.divisor_tensor(), sums)
+}
+
+/// What one member adds to its residual in the attempt under way.
+pub struct Share {
+    owed: Owed,
+    members: f32,
+    /// The tensors of which the residual is void. The share is newer than what made it so.
+    void: Vec<Range<usize>>,
+}
+
+impl Share {
+    /// Takes the voiding over from the `codec`, whose fates have been set.
+    pub(super) fn new(owed: Owed, members: usize, codec: &mut Codec) -> Self {
+        let mut void = Vec::new();
+        for tensor in 0..codec.fates().len() {
+            if codec.fates()[tensor] == Fate::Void {
+                codec.fates_mut()[tensor] = Fate::Counts;
+                void.push(codec.layout().tensor_values(tensor));
+            }
+        }
+        Self { owed, members: members as f32, void }
+    }
+
+    /// `residual` holds these `values` of the whole.
+    pub fn add_to(&self, residual: &mut [f32], values: Range<usize>) {
+        for void in &self.void {
+            let [start, end] = [void.start, void.end].map(|at| at.clamp(values.start, values.end));
+            residual[start - values.start..end - values.start].fill(0.0);
+        }
+        add_share(residual, &values_of(&self.owed)[values], self.members);
+    }
+}
+
+pub(crate) fn add_share(residual: &mut [f32], owed: &[f32], members: f32) {
+    residual.iter_mut().zip(owed).for_each(|(value, owed)| *value += owed / members);
+}

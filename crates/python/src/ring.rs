@@ -414,9 +414,10 @@ impl Ring {
         py.detach(|| self.ring.seconds_since_transfer())
     }
 
-    fn leave(&self, py: Python<'_>, timeout: f64) -> PyResult<bool> {
-        let timeout = Duration::try_from_secs_f64(timeout.max(0.0)).unwrap_or(Duration::MAX);
-        self.callbacks.block(py, |caller| self.ring.leave(timeout, caller))
+    fn leave(&self, py: Python<'_>, timeout: f64, stay: f64) -> PyResult<bool> {
+        let [timeout, stay] = [timeout, stay]
+            .map(|it| Duration::try_from_secs_f64(it.max(0.0)).unwrap_or(Duration::MAX));
+        self.callbacks.block(py, |caller| self.ring.leave(timeout, stay, caller))
     }
 
     fn cancel(&self, py: Python<'_>) {

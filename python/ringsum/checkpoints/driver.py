@@ -122,6 +122,10 @@ class Checkpoints:
         return self._member.ledger.wanted is not None and self._stage is None
 
     @property
+    def wanted_tags(self) -> list[str]:
+        return self._member.ledger.wanted or []
+
+    @property
     def is_as_saved(self) -> bool:
         return self._member.is_as_saved
 

@@ -27,8 +27,7 @@ class Owed:
         self._discarded = 0, set()
 
     def by_name(self, values: Array, next_step: int) -> dict[str, Array]:
-        """The arrays are the ring's own memory, which never changes."""
-        values.flags.writeable = False
+        """The arrays are the ring's own memory, which never changes. Nobody may write to them."""
         step, discarded = self._discarded
         return {
             name: np.zeros_like(each) if step == next_step and name in discarded else each

@@ -357,20 +357,21 @@ class Ring:
         rounds.copies.trust()
         rounds.may_be_resuming = False
 
-    def leave(self, timeout: float = 60.0) -> bool:
+    def leave(self, timeout: float = 60.0, *, stay: float | None = None) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
 
         The flush is the step after next, and this worker is given neither step, so save anything
         first. If no flush comes within `timeout` seconds, the residual is written off aloud.
         While the others would be fewer than `min_workers`, or are all evicted, it stays with no
-        gradient, for up to half of `timeout`.
+        gradient, for up to `stay` seconds, or else half of `timeout`.
         Returns True if its residual was delivered and the job can go on.
         """
         timeout = float(timeout)  # A bad one must close nothing.
+        stay = timeout / 2 if stay is None else float(stay)
         with self._handle.call():
             self._handle.seat = None
             report_closed(id(self))
-            return self._core.leave(timeout)
+            return self._core.leave(timeout, stay)
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.

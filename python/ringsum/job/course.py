@@ -31,10 +31,10 @@ class Course:
     """By the script. A worker that asks alone is thus seen to differ."""
     signalled: list[str] = field(default_factory=list)
     """The workers that have had SIGTERM. One that is leaving is in the ring, but says no more."""
-    pause_at: int | None = None
-    """The last round of training before a pause."""
-    owes_flush: bool = False
-    """For a pause. It is put off while rounds do no work, since only an update can take it."""
+    is_pausing: bool = False
+    """No more rounds do any work."""
+    is_owed_next: bool = False
+    """The next round adds up the residuals, for a save or a leaver, and so takes no gradient."""
     may_rewind: bool = False
     """This run may yet start its half-read shards again, if it finds one in another order."""
     accepts_order: bool = False

@@ -57,6 +57,7 @@ class Job:
         config: The script's settings. A launch whose settings differ from its checkpoint's is
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
         save_every: Steps between checkpoints.
+        exact_saves: Has every checkpoint hold what compression has put off, as a pause's does.
         keep: How many of the newest checkpoints are kept, besides tagged ones and a few older.
         start_from: A dict of states that a script has saved, as a path or a function that returns
             it. It is loaded only while the folder has no checkpoint.
@@ -82,6 +83,10 @@ class Job:
         accept: Iterable[str] | None = (),
         seed: int = 0,
         save_every: int | None = 1000,
+        # Gains resumes that lose nothing: any other loses about one step's gradient, aloud. Off
+        # since each save then costs one sum in float32, and is a gradient larger. Turn it on if a
+        # resumed run must have the bits of an unbroken one. See journal/the-owed-sum.md.
+        exact_saves: bool = False,
         keep: int = 3,
         start_from: StartFrom | None = None,
         log: Destination | Sequence[Destination] | None = None,
@@ -139,6 +144,7 @@ class Job:
         self._seed = whole("seed", seed, 0)
         self._settings: dict[str, Any] = {
             "save_every": whole_or_none("save_every", save_every),
+            "exact_saves": bool(exact_saves),
             "loss_scale": loss_scale and float(loss_scale),
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),

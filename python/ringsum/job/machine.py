@@ -1,13 +1,14 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import compress
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
-from ringsum.core.step import Array, Step
+from ringsum.core.step import Array
 from ringsum.job import start_from
 from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
@@ -22,6 +23,7 @@ from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
+from ringsum.job.owed import Owed
 from ringsum.job.recipe import Recipe
 from ringsum.job.sample import Readable, Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
@@ -68,6 +70,7 @@ class Machine:
         self._scored_samples = ScoredSamples(scored, recipe.accept, recipe.catalogue.data)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
+        self._owed = Owed()
         own = {
             "course": course,
             "ledger": self.ledger,
@@ -80,6 +83,7 @@ class Machine:
             "sample": self._sample,
             "scored samples": self._scored_samples,
             "codec": self._codec,
+            "owed": self._owed,
         }
         self.state = parts.state(recipe.declared | {f"({k})": each for k, each in own.items()})
         self.state.accepts_sorted_keys = SORTED_KEYS in recipe.accept
@@ -197,8 +201,6 @@ class Machine:
         self._judge_absences(notes, lost, has_worked=has_worked)
         if counts and course.agenda and not is_launch:
             self.tasks.judge_absences(notes, ledger)
-        if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
-            exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
             self._count(exchange, outcome, notes)
         ledger.seat(crew, notes.names)
@@ -284,7 +286,8 @@ class Machine:
         fresh = ring.state_dict()["codec"]
         fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
         fits &= self._codec.get("order") == _ORDER_OF_TENSORS
-        ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
+        saved = self._codec | self._owed.take_loaded()
+        ring.load_state_dict(saved if fits else saved | {"codec": fresh})
         if not fits and not self.recipe.rank:
             logger.warning(
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
@@ -309,7 +312,7 @@ class Machine:
         course.may_rewind, course.accepts_order = is_accepted and course.accepts_order, is_accepted
         self.tasks.resume()
         self.absences.resume()
-        course.pause_at, course.owes_flush, course.signalled = None, False, []
+        course.is_pausing, course.signalled = False, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
@@ -323,16 +326,18 @@ class Machine:
             )
         self._run_tasks()
 
-    def before_save(self, ring: Ring) -> dict[str, Any]:
-        """Returns what the folder's log is to say of the checkpoint."""
+    @contextmanager
+    def saving(self, ring_state: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+        """Around the start of a save. Gives what the folder's log is to say of the checkpoint."""
         if renamed := self._named.keys() ^ dict(self.recipe.objects["model"].named_parameters()):
             raise JobError(
                 f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
                 "load it. Prune or reparametrize it before you make the Job"
             )
         self.course.carries = False  # A resume has no carried batch, and must do as we do.
-        self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
-        return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+        with self._owed.saving(ring_state) as rest:
+            self._codec.update(rest, order=_ORDER_OF_TENSORS)
+            yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
     def _rewind_shards(self) -> None:
         self._has_stale_reads = True

@@ -54,6 +54,7 @@ class Recipe:
     micro_batches: int
     carry: bool
     save_every: int | None
+    exact_saves: bool
     loss_scale: float | None
     max_dropped: int
     max_added: int

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import math
 import os
 import signal
 import time
@@ -15,7 +16,7 @@ from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
 from ringsum.core.reporting import report_asked, report_finished, report_paused
-from ringsum.core.ring import Purpose
+from ringsum.core.ring import Purpose, Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
@@ -35,13 +36,12 @@ logger = logging.getLogger("ringsum")
 
 _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
-_ROUNDS_TO_FLUSH = 2
-"""One agrees on it, and the next is it."""
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
 _SECONDS_IDLE = 0.005
 _SECONDS_FOR_THE_LOG = 0.02
-_SECONDS_TO_LEAVE = 15.0
+_SECONDS_TO_STAY = 7.5
+"""For a leaver that finds the others too few without it."""
 _SIGNALLED = 128 + signal.SIGTERM
 _ALONE = {"rank": 0, "workers": 1}
 
@@ -158,7 +158,9 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
+        course, checkpoints = self._course, self._checkpoints
+        is_saving = checkpoints.holds_training or checkpoints.is_due or course.is_pausing
+        return is_saving or course.is_owed_next or course.awaits_log or self._machine.is_done
 
     @property
     def _purpose(self) -> Purpose:
@@ -226,7 +228,7 @@ class Rounds:
         self._was_late |= machine.is_done and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         # A pause may have little time, and its checkpoint matters more than the log.
-        is_put_off = course.pause_at is None and bool(notes.details("holds save"))
+        is_put_off = not course.is_pausing and bool(notes.details("holds save"))
         news = self._checkpoints.apply({} if is_put_off else notes.of_checkpoints, crew, sums)
         if not self._checkpoints.is_ready:
             if ring.name in notes.having(Flag.LEAVING):
@@ -258,30 +260,31 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step) and course.pause_at is None:
+        if is_due(self._recipe.save_every, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
-        self._follow_saves(news)
+        self._follow_saves(ring, news)
         course.round += 1
-        course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
+        course.awaits_log = not course.is_pausing and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
+        course.is_owed_next = ring.is_owed_round_next
         if self._checkpoints.is_due and not self._ending:
-            self._begin_save(exchange)
-        if course.owes_flush:
-            course.pause_at = course.round - 1 + _ROUNDS_TO_FLUSH
-            if not self._is_held:
-                course.owes_flush = False
-                ring.request_flush(ring.next_step + 1)
+            self._begin_save(ring, follows_owed=isinstance(outcome, Step) and outcome.is_owed)
 
-    def _begin_save(self, exchange: Exchange) -> None:
-        machine, course = self._machine, self._course
-        # A score may swap an average in for the weights, and then back, on all workers alike.
-        info, is_scoring = machine.before_save(exchange.ring), bool(course.agenda)
+    def _begin_save(self, ring: Ring, *, follows_owed: bool) -> None:
+        """An exact save stays due until an owed round has been, and begins straight after that."""
+        machine, course, ring_state = self._machine, self._course, ring.state_dict()
+        tags = self._checkpoints.wanted_tags
+        is_to_be_exact = PAUSED in tags or (self._recipe.exact_saves and not course.is_pausing)
+        if is_to_be_exact and not (follows_owed or ring_state["exact"]):
+            return ring.request_owed_round()
         self._save_began = time.monotonic()
-        machine.log.note_save()
-        self._checkpoints.begin(course.step, info, wait=is_scoring)
+        with machine.saving(ring_state) as info:
+            machine.log.note_save()
+            # A score may swap an average in for the weights, and then back, on all workers alike.
+            self._checkpoints.begin(course.step, info, wait=bool(course.agenda))
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
@@ -309,24 +312,15 @@ class Rounds:
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
         if notes.having(Flag.PAUSE):
             report_asked()
-        if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
-            # The time may run out during the flush, so an ordinary save begins at once.
-            can_flush = ring.bits < 32 and not course.agenda and not ring.state_dict()["exact"]
-            course.pause_at = course.round + (_ROUNDS_TO_FLUSH if can_flush else 0)
-            course.owes_flush = can_flush
+        if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):
+            course.is_pausing = True
             self._checkpoints.want()
-        if course.pause_at is None and may_leave and not self._machine.is_done:
-            self._try_to_leave(exchange)
+        if not course.is_pausing and may_leave and not self._machine.is_done:
+            exchange.abandon()
+            ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # Whoever has sent the signal sets a limit.
+            raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
 
-    def _try_to_leave(self, exchange: Exchange) -> None:
-        """Its flush, in the round after next, has all residuals. Only an update can take them."""
-        ring, is_training = exchange.ring, self._purpose == "training"
-        exchange.abandon()
-        if is_training or ring.bits == 32:
-            ring.leave(_SECONDS_TO_LEAVE)
-        raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
-
-    def _follow_saves(self, news: News) -> None:
+    def _follow_saves(self, ring: Ring, news: News) -> None:
         course = self._course
         if saved := news.confirmed:
             self._last_saved = saved
@@ -338,7 +332,8 @@ class Rounds:
         if not self._checkpoints.holds_training:
             if self._machine.is_done:
                 self._checkpoints.want(FINAL)
-            elif course.pause_at is not None and course.round >= course.pause_at:
+            # The time may run out during the owed round, so an ordinary save comes before it.
+            elif course.is_pausing and (not self._checkpoints.is_due or ring.state_dict()["exact"]):
                 self._checkpoints.want(PAUSED)
 
     # ---- The `SharedState` that a joiner copies

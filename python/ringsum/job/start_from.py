@@ -81,5 +81,5 @@ def _place(saved: Mapping[str, Any]) -> Place:
         whole("start_from's epoch", loader["epoch"], 0),
         bool(loader.get("is_ending")),
         (saved.get("scaler") or {}).get("scale"),
-        ring["exact"],
+        ring["exact"] and isinstance(ring.get("codec", ""), str),  # An owed sum is dropped.
     )

@@ -15,6 +15,7 @@ from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.containers import Origins
 from ringsum.job.errors import JobError, blaming
+from ringsum.job.owed import OWED
 from ringsum.job.sharing import Sharing
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import (
@@ -68,7 +69,7 @@ class State:
         codes, listed = {}, []
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
-            is_moment = isinstance(bare(each), Optimizer)
+            is_moment = isinstance(bare(each), Optimizer) or name == OWED
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}

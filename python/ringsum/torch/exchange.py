@@ -132,6 +132,7 @@ class Exchange:
             divisor="(weight)",
             spare_tensors=sum(name.startswith("~") for name in sizes),
         )
+        self.ring._core.leave_by_owed_round()
         slots = (
             _Slot(p, k, p.numel(), self.ring._tensors.index[k]) for p, k in self._names.items()
         )

@@ -73,7 +73,7 @@ def end_with_other_weights(f, rounds, *rest):
 
 def pause_without_a_save(f, rounds, *rest):
     f(rounds, *rest)
-    if rounds._course.pause_at is not None:
+    if rounds._course.is_pausing:
         raise Paused("the job has saved", 75)
 
 

@@ -147,9 +147,13 @@ impl Ring {
     /// Takes part with no gradient until a flush has delivered the residual, and then closes.
     /// Returns false if it had to write the residual off, or has left too few members to step.
     /// It closes after an interrupt too.
-    pub fn leave(&self, timeout: Duration, caller: &mut dyn Caller) -> Result<bool, Error> {
-        let [stays_until, until] =
-            [timeout / 2, timeout].map(|it| self.node.now().saturating_add(it));
+    pub fn leave(
+        &self,
+        timeout: Duration,
+        stay: Duration,
+        caller: &mut dyn Caller,
+    ) -> Result<bool, Error> {
+        let [stays_until, until] = [stay, timeout].map(|it| self.node.now().saturating_add(it));
         let left = self.call(Goal::Leave { until, stays_until }, caller);
         let is_harmless = {
             let state = self.node.state.lock();

@@ -12,11 +12,12 @@ from ringsum.core.buffers import Buffer, Bytes, Concatenation
 from ringsum.core.ring import Purpose, Ring
 from ringsum.core.state import SharedState
 from ringsum.core.step import Step
+from ringsum.replicas.owed import SharedOwed, outline
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
 
 _FIXED = "name", "bits", "tensor_bits", "min_workers", "run_id", "waits_for_all"
-_CHANGING = "next_step", "bytes_sent", "behind"
+_CHANGING = "next_step", "bytes_sent", "behind", "is_owed_round_next"
 _PIECE_BYTES = 16 << 20
 T = TypeVar("T")
 
@@ -34,6 +35,7 @@ class ReplicaRing:
     ) -> None:
         self._processes = processes
         self.real: Any = None
+        self._owed = SharedOwed(processes)
         _start_alike(processes, state)
         self._shares = Shares(processes, _Own(state), 0 if is_sharded else None)
 
@@ -58,7 +60,8 @@ class ReplicaRing:
         return result
 
     def state_dict(self) -> dict[str, Any]:
-        return self.call("the ring's state", lambda _: dict(self.real.state_dict()))
+        state = self.call("the ring's state", lambda _: outline(self.real.state_dict()))
+        return self._owed.fill(state, lambda: self.real.state_dict())
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self.call("a load", lambda _: self.real.load_state_dict(state))
@@ -69,12 +72,12 @@ class ReplicaRing:
     def take_copy(self) -> None:
         self.call("a copy", lambda _: self.real.take_copy())
 
-    def leave(self, timeout: float) -> None:
-        self.call("leaving", lambda _: self.real.leave(timeout))
+    def leave(self, timeout: float, *, stay: float) -> None:
+        self.call("leaving", lambda _: self.real.leave(timeout, stay=stay))
 
-    def request_flush(self, step: int) -> None:
+    def request_owed_round(self) -> None:
         if self.real:
-            self.real.request_flush(step)
+            self.real.request_owed_round()
 
     def set_model_step(self, step: int, purpose: Purpose) -> None:
         if self.real:

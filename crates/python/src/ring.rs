@@ -195,8 +195,12 @@ impl Ring {
         py.detach(|| self.ring.leave_by_owed_round());
     }
 
+    fn is_flush_next(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.seen().is_flush())
+    }
+
     fn is_owed_round_next(&self, py: Python<'_>) -> bool {
-        py.detach(|| self.ring.is_owed_round_next())
+        py.detach(|| self.ring.seen().is_owed_round())
     }
 
     fn discard(&self, py: Python<'_>, step: u64, tensors: Vec<usize>) {

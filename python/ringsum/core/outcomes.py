@@ -9,6 +9,7 @@ from ringsum.core.growth import GrowthWatch
 from ringsum.core.outliers import OutlierWatch
 from ringsum.core.step import Report, Step
 from ringsum.core.tensors import Tensors
+from ringsum.core.unseen import Unseen
 from ringsum.core.widened import WidthWatch
 
 logger = logging.getLogger("ringsum")
@@ -17,7 +18,8 @@ _WASTED_BEFORE_WARNING = 10
 
 
 class Outcomes:
-    def __init__(self, name: str, tensors: Tensors, compressed_values: int) -> None:
+    def __init__(self, name: str, tensors: Tensors, compressed_values: int, unseen: Unseen) -> None:
+        self._unseen = unseen
         self._name, self._tensors = name, tensors
         self._measured: dict[str, list[float]] = {}
         self._growth, self._outliers = GrowthWatch(name), OutlierWatch(name)
@@ -56,4 +58,4 @@ class Outcomes:
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
         rest = skipped, raw.flushed, raw.notes, absent, raw.is_owed
-        return Step(raw.number, raw.members, sums, report, *rest)
+        return Step(raw.number - self._unseen.steps, raw.members, sums, report, *rest)

@@ -15,7 +15,7 @@ from ringsum.core.tensors import Tensors
 class Owed:
     def __init__(self, tensors: Tensors, bits: Mapping[str, int]) -> None:
         self._tensors = tensors
-        self._compressed = {name for name in tensors.names if bits[name] < 32}
+        self.compressed = {name for name in tensors.names if bits[name] < 32}
         self._discarded: tuple[int, set[str]] = 0, set()
         """A step, and the tensors whose owed sum it will drop."""
 
@@ -32,7 +32,7 @@ class Owed:
         return {
             name: np.zeros_like(each) if step == next_step and name in discarded else each
             for name, each in sorted(self._tensors.split(values).items())
-            if name in self._compressed
+            if name in self.compressed
         }
 
     def by_number(self, owed: Mapping[str, ArrayLike]) -> tuple[list[tuple[int, Array]], bool]:
@@ -43,7 +43,7 @@ class Owed:
         placed, is_whole = [], True
         for name, given in owed.items():
             values = np.asarray(given, np.float32)
-            if name in self._compressed and values.shape == self._tensors.shapes[name]:
+            if name in self.compressed and values.shape == self._tensors.shapes[name]:
                 if not np.isfinite(values).all():
                     raise ValueError(f"the checkpoint is damaged: its owed {name} is not finite")
                 placed.append((self._tensors.index[name], np.ascontiguousarray(values).ravel()))

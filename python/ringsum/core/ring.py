@@ -68,7 +68,7 @@ class Ring:
         self.run_id = core.run()
         """The same on every worker of this run, and unlike that of any other run of the job."""
         self._has_state, self._state = settings.shares_model, state
-        self._schedule = settings.schedule
+        self._schedule, self._feeds_optimizer = settings.schedule, False
         self._handle = Handle(core, settings, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
@@ -101,6 +101,8 @@ class Ring:
 
         A step that was begun and not finished is taken back.
         """
+        if self._feeds_optimizer and self._rounds.unseen.is_flush_due(self.next_step):
+            self.request_owed_round()
         return Pending(self._rounds)
 
     def all_gather(
@@ -119,22 +121,60 @@ class Ring:
         One member's request is enough. It is agreed in the step before, so ask before that one's
         `finish`. A later request, or one that names no step, gets the earliest possible: between
         two steps that is `next_step + 1`. Step 0 is never a flush. See `Step.flushed`.
+        Under `ringsum.torch` the step is a usual one, and an owed round follows it.
         """
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
-        self._core.request_flush(step)
+        if self._feeds_optimizer:
+            self._rounds.unseen.flush_after(max(step or 0, self.next_step + 1))
+        else:
+            self._core.request_flush(step)
+
+    def feed_optimizer(self) -> None:
+        """For `ringsum.torch`: from now on no flush delivers residuals, not even a leaver's."""
+        self._feeds_optimizer = True
+        self._core.leave_by_owed_round()
 
     def request_owed_round(self) -> None:
         """For `ringsum.torch`: has an owed round follow the next round. One request is enough.
 
         That round takes no gradient. It adds up the residuals, and `state_dict` then holds the sum.
         """
-        self._core.request_owed_round()
+        if self._owed.compressed:
+            self._core.request_owed_round()
 
     @property
     def is_owed_round_next(self) -> bool:
         """It is the same on every worker that has been given the same rounds."""
         return self._core.is_owed_round_next()
+
+    def make_owed_round(self, *, asks: bool = False) -> bool:
+        """In lockstep, all make the owed round that has been agreed, and say whether there was one.
+
+        If all give `asks`, they first agree on one, unless `state_dict` is exact already.
+        """
+        is_wanted = asks and bool(self._owed.compressed) and not self.state_dict()["exact"]
+        if is_wanted:
+            self.request_owed_round()
+        if is_made := is_wanted or self.is_owed_round_next:
+            self._rounds.unseen.make()
+        return is_made
+
+    def make_step_plain(self, *, and_the_next: bool) -> None:
+        """In lockstep, all have the next step travel as float32, and so leave no residual.
+
+        It must deliver none either, so any that there are go, aloud.
+        """
+        core, state = self._core, self.state_dict()
+        if not core.is_flush_next():
+            if not state["exact"] or any(each.any() for each in state.get("owed", {}).values()):
+                if not core.next_step():  # Only a step can be discarded.
+                    self._rounds.unseen.make()
+                self.discard(self.next_step - 1)
+            core.request_flush(None)
+            self._rounds.unseen.make()
+        if and_the_next:
+            core.request_flush(core.next_step() + 1)
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
         """Says that the model has made so many steps, as after a resume. Call it between steps.
@@ -198,6 +238,7 @@ class Ring:
                 f"{self.next_step}. Discard a step straight after it, before the next one begins"
             )
         with self._handle.call():
+            number += self._rounds.unseen.steps
             self._core.discard(number, [self._tensors.index[name] for name in names])
             self._owed.note_discard(self.next_step, names)
 
@@ -246,7 +287,8 @@ class Ring:
     def next_step(self) -> int:
         """The number of the next step that this worker will be given."""
         unclaimed = self._handle.unclaimed_step
-        return self._core.next_step() if unclaimed is None else unclaimed.number
+        step = self._core.next_step() if unclaimed is None else unclaimed.number
+        return step - self._rounds.unseen.steps
 
     @property
     def model_step(self) -> int:

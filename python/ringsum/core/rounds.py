@@ -17,6 +17,7 @@ from ringsum.core.outcomes import Outcomes
 from ringsum.core.state import Access
 from ringsum.core.step import Array, Step
 from ringsum.core.tensors import Tensors
+from ringsum.core.unseen import Unseen
 
 
 class Rounds:
@@ -29,7 +30,10 @@ class Rounds:
         self.joined_late = handle.core.rounds_seen() > 0
         self.may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
-        self._outcomes = Outcomes(handle.name, tensors, handle.core.compressed_values())
+        self.unseen = Unseen(handle)
+        self._outcomes = Outcomes(
+            handle.name, tensors, handle.core.compressed_values(), self.unseen
+        )
         self._has_summed = False
 
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:

@@ -99,10 +99,6 @@ class Report:
         harmed = (report for report in reports if report.error > 0)
         return heapq.nlargest(_WORST_LISTED, harmed, key=lambda report: report.error)
 
-    def _norm_of_sums(self, tensors: list[int]) -> float:
-        measures = self._raw.measures if tensors else []
-        return math.sqrt(sum(measures[tensor][_SUM] for tensor in tensors))
-
     def __repr__(self) -> str:
         return f"Report(error={self.error:.3g}, residual={self.residual:.3g})"
 
@@ -121,7 +117,8 @@ class Step:
     skipped: tuple[str, ...] = ()
     """The ring's other workers, which were late or abstained. They relayed, and added nothing."""
     flushed: bool = False
-    """It was asked to be a flush, and left the residuals of `members` and `skipped` at zero."""
+    """It was asked to be a flush, and left the residuals of `members` and `skipped` at zero.
+    Under `ringsum.torch`, a flush has followed it."""
     notes: Mapping[str, bytes] = field(default_factory=dict, repr=False)
     """Each worker's note, in the ring's order. One that was late, or gave none, is left out."""
     absent: frozenset[str] = field(default=frozenset(), repr=False)

@@ -77,7 +77,7 @@ class Accelerator(accelerate.Accelerator):
             names["step"] += 1
             for loader in self._loaders:
                 loader.note_step()
-            flushes.request(names["ring"], names["step"] + 1)
+            flushes.before_pass(names["ring"], names["step"])
             return False
 
         def state_for_a_copy() -> dict[str, Any]:
@@ -100,6 +100,7 @@ class Accelerator(accelerate.Accelerator):
             names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
             names.update(leader=0, last_step=None)
             state.after_step = lambda step: names.update(last_step=step)
+            names["flush"] = state.flush
             names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
             names["flush_at"] = lambda step: flushes.add(step, names["step"])
             names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))

@@ -13,7 +13,17 @@ from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
 from ringsum.torch.errors import Unsupported
 
-_LENT = ("steps", "save", "flush_every", "flush_at", "weigh", "track", "collectives", "ring")
+_LENT = (
+    "steps",
+    "save",
+    "flush",
+    "flush_every",
+    "flush_at",
+    "weigh",
+    "track",
+    "collectives",
+    "ring",
+)
 
 
 class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):

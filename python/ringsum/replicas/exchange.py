@@ -131,10 +131,6 @@ class ReplicaExchange:
                 notes.update((process_name(replica, rank), each) for rank, each in own)
         return outcome
 
-    def abstain(self) -> None:
-        self._gradients.flush()
-        self.ring.call("a flush", lambda _: self._real.abstain())
-
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         def decode(_: object) -> list[int]:
             return self._gradients.decode(step, loss_scale)

@@ -10,10 +10,18 @@ from typing import Any, TypeVar, cast
 from ringsum.core.errors import BadInput
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Report, Step
+from ringsum.replicas.owed import SharedOwed, outline
 from ringsum.replicas.processes import Processes
 
 _FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "members_by_rank", "run_id")
-_CHANGING = ("next_step", "model_step", "bytes_sent", "write_offs", "schedule")
+_CHANGING = (
+    "next_step",
+    "model_step",
+    "bytes_sent",
+    "write_offs",
+    "schedule",
+    "is_owed_round_next",
+)
 T = TypeVar("T")
 
 
@@ -22,6 +30,8 @@ class SharedRing:
 
     lockstep, behind, is_sitting_out, joined_late = True, 0, False, False
     name: str
+    is_owed_round_next: bool
+    shapes: dict[str, tuple[int, ...]]
     members: tuple[str, ...]
     members_by_rank: tuple[str, ...]
 
@@ -32,6 +42,7 @@ class SharedRing:
         self.real = cast(Ring, None)
         """On the first process."""
         self._state: dict[str, Any] = {}
+        self._owed = SharedOwed(processes)
 
         def start(_: object) -> dict[str, Any]:
             self.real = join()
@@ -43,11 +54,23 @@ class SharedRing:
         """As `Processes.call`, for what moves the ring."""
         result, seen = self.processes.call(what, lambda parts: (work(parts), self._look()), own)
         vars(self).update(seen)
+        self._state = self._owed.fill(self._state, lambda: self.real.state_dict())
         return result
 
     def request_flush(self, step: int | None = None) -> None:
         if self.real is not None:
             self.real.request_flush(step)
+
+    def request_owed_round(self) -> None:
+        if self.real is not None:
+            self.real.request_owed_round()
+
+    def make_owed_round(self, *, asks: bool = False) -> bool:
+        is_due = asks or self.is_owed_round_next
+        return is_due and self.call("a flush", lambda _: self.real.make_owed_round(asks=asks))
+
+    def make_step_plain(self, *, and_the_next: bool) -> None:
+        self.call("a plain step", lambda _: self.real.make_step_plain(and_the_next=and_the_next))
 
     def set_model_step(self, step: int) -> None:
         self.model_step = step
@@ -55,8 +78,11 @@ class SharedRing:
             self.real.set_model_step(step)
 
     def discard(self, step: Step | int, tensors: Iterable[str] | None = None) -> None:
+        names = [*(self.shapes if tensors is None else tensors)]
         if self.real is not None:
-            self.real.discard(step, tensors)
+            self.real.discard(step, names)
+        if owed := self._state.get("owed"):
+            self._state["owed"] = {name: each for name, each in owed.items() if name not in names}
 
     def residuals(self) -> dict[str, Array]:
         return self.call("residuals()", lambda _: self.real.residuals())
@@ -80,7 +106,7 @@ class SharedRing:
 
     def _look(self) -> dict[str, Any]:
         seen = {key: getattr(self.real, key) for key in _CHANGING}
-        seen["_state"] = self.real.state_dict()
+        seen["_state"] = outline(self.real.state_dict())
         # It is known by its identity, so it must be sent only once.
         if (outcome := self.real.last_outcome) is self.last_outcome:
             return seen

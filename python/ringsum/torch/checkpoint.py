@@ -35,10 +35,10 @@ _TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
 
 
 class RingsumState:
-    """The step and the codec's state. It is small, and the same on every worker.
+    """The step and the codec's state. It is the same on every worker.
 
-    One worker saves it with the weights, and all load it between the same two steps. It holds no
-    residual: unless it was saved straight after a flush, loading it writes those off aloud.
+    One worker saves it with the weights, and all load it between the same two steps. Straight after
+    a flush it also holds the sum of all residuals. Loading any other writes those off aloud.
     """
 
     def __init__(
@@ -67,7 +67,8 @@ class RingsumState:
         self.hook = private.before_loading(module, WeakHook(self._before_loading))
 
     def state_dict(self) -> dict[str, Any]:
-        """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
+        """Text and numbers, and tensors after a flush. It raises between `backward()` and
+        `optimizer.step()`."""
         if self._is_mid_step():
             raise Unsupported(
                 "a step has committed that the weights do not have yet, so save after "
@@ -75,19 +76,25 @@ class RingsumState:
                 "interrupted, first do `if model.replay(): optimizer.step()`"
             )
         state = self._ring.state_dict()
-        # As text, since not every `torch.load` accepts bytes. The discards have no key of their
-        # own, which `torch.distributed.checkpoint` would demand of older files.
+        # As text, since not every `torch.load` accepts bytes. The discards and the owed sum have
+        # no key of their own: `torch.distributed.checkpoint` loads just the keys that it is shown.
         words = base64.b64encode(state["codec"]).decode(), *map(str, self._discards.recent())
+        text, dropped = " ".join(words), self._discards.pending()
+        owed = {
+            k: torch.from_numpy(v) for k, v in state.get("owed", {}).items() if k not in dropped
+        }
         return {
             "step": self._progress.steps_applied if self._progress else self._ring.model_step,
             "weights": self._digest(),
-            "codec": " ".join(words),
+            "codec": (text, owed) if owed else text,
             "exact": state["exact"],
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before or after the weights."""
-        text, *discards = state["codec"].split(" ")
+        words, owed = (state["codec"], {}) if isinstance(state["codec"], str) else state["codec"]
+        state = {**state, "owed": {name: each.float().cpu().numpy() for name, each in owed.items()}}
+        text, *discards = words.split(" ")
         codec = base64.b64decode(text)
         try:
             self._ring.load_state_dict({**state, "codec": codec})
@@ -151,7 +158,7 @@ class RingsumState:
             self._lineage.excerpts = excerpts(self._parameters)
             self._lineage.origin = self._digest()
         if is_replaced and self._ring.last_outcome is not None:
-            self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
+            self._ring.load_state_dict({**self._ring.state_dict(), "owed": {}, "exact": True})
         if self._awaits_state and (is_replaced or self._owner is None):
             logger.warning(
                 "%s: weights were loaded, and no ringsum_state that goes with them, so any "

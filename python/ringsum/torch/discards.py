@@ -6,7 +6,7 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -43,11 +43,7 @@ class Discards:
         """Some optimizer has applied a step. A script may also use `.grad` by hand, unseen."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
-        self.is_flush_due: Callable[[], bool] = bool
-        """For a reason of the script's, in the next step."""
-        self._asked = -1
-        """The last step that has been asked to flush."""
-        self._owes_flush = self._has_warned = False
+        self._has_warned = False
 
     def watch(self, optimizer: Optimizer) -> None:
         """Also after its update, since its closure may have made the step."""
@@ -105,38 +101,31 @@ class Discards:
             self._earlier, self._latest = self._latest, self._step.number
             self._write_off(cleared)
 
+    def pending(self) -> set[str]:
+        """The tensors of the last step that the next pass will find thrown away."""
+        return {self._compressed[p] for p in self._unapplied(None)[1]} if self._step else set()
+
     def recent(self) -> list[int]:
-        """For a checkpoint: whether the next step flushes, and the ages of the last two discards.
+        """For a checkpoint: a zero that earlier releases used, and the last two discards' ages.
 
         It is empty unless they matter to what follows.
         """
         now, last_two = self._ring.next_step, (self._earlier, self._latest)
-        if self._step and self._unapplied(None)[1]:  # The next pass would find that.
+        if self._step and self.pending():
             last_two = self._latest, self._step.number
         ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in last_two]
-        is_due = self._owes_flush or self._asked == now or self.is_flush_due()
-        return [int(is_due), *ages] if is_due or ages[1] <= _RECENT_STEPS else []
+        return [0, *ages] if ages[1] <= _RECENT_STEPS else []
 
     def resume(self, recent: Sequence[int]) -> None:
         if recent:
-            self._owes_flush = bool(recent[0])
             self._earlier, self._latest = (self._ring.next_step - age for age in recent[1:])
 
-    def settle_owed_flush(self, make_empty_step: Callable[[], None]) -> None:
-        """Before any other request, which the empty step would bring one pass forward."""
-        if self._owes_flush:
-            self._owes_flush = False
-            self._earlier, self._latest = self._earlier + 1, self._latest + 1
-            self._ring.request_flush(self._ring.next_step + 1)
-            make_empty_step()
-
-    def request_flush(self) -> None:
+    def before_pass(self) -> None:
         """While it keeps happening, nothing may be put off at all."""
-        ring = self._ring
-        if ring.next_step > self._earlier + _RECENT_STEPS:
+        ring, last = self._ring, self._earlier + _RECENT_STEPS
+        if ring.next_step > last:
             return
-        self._asked = ring.next_step + 1
-        ring.request_flush(self._asked)
+        ring.make_step_plain(and_the_next=ring.next_step < last)
         if not self._has_warned:
             self._has_warned = True
             logger.warning(
@@ -171,10 +160,10 @@ class Discards:
         return has_trained, cleared, carried
 
     def _write_off(self, parameters: set[Tensor]) -> None:
-        """A flush has left no residual."""
+        """A step that travelled as float32 has left no residual."""
         names = sorted(self._compressed[p] for p in parameters & self._compressed.keys())
         if names and self._step and not self._step.flushed:
-            self._ring.discard(self._ring.next_step - 1, names)  # It may be an empty one.
+            self._ring.discard(self._ring.next_step - 1, names)
 
     def _before_only_gradient(self, _: Tensor) -> None:
         """An optimizer with one parameter has no other `.grad` to look at afterwards."""

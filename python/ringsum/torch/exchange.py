@@ -88,7 +88,6 @@ class Exchange:
         """The ring has given up an attempt, as for want of a quorum, and we are trying again."""
         self._last_refusal = "none"
         self._is_handing_in = self._expects_all = False
-        self._written_off = -1
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
@@ -132,7 +131,7 @@ class Exchange:
             divisor="(weight)",
             spare_tensors=sum(name.startswith("~") for name in sizes),
         )
-        self.ring._core.leave_by_owed_round()
+        self.ring.feed_optimizer()
         slots = (
             _Slot(p, k, p.numel(), self.ring._tensors.index[k]) for p, k in self._names.items()
         )
@@ -331,12 +330,6 @@ class Exchange:
         finally:
             self.withdraw()
 
-    def abstain(self) -> None:
-        """A whole step, to which this worker brings nothing."""
-        self.begin(None)
-        self.finish()
-        self.abandon()
-
     def next_missed(self) -> Outcome | None:
         """What the others did next, or None if this worker has caught up with them."""
         self.abandon()
@@ -347,8 +340,6 @@ class Exchange:
     def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
         used = {name: p for name, p in self._by_name.items() if name not in step.absent}
-        if step.flushed:
-            self._write_off(step, [name for name in self._shapes if name not in used])
         if not (used or step.sums["(weight)"][0]):
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
@@ -474,14 +465,6 @@ class Exchange:
             self._expect(self._by_name[name], name)
         if bucket:
             self.bridge.send(bucket, computed, partial(self._hand_in, self._factor))
-
-    def _write_off(self, step: Step, unused: list[str]) -> None:
-        """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""
-        norm = step.report._norm_of_sums([self.ring._tensors.index[name] for name in unused])
-        if norm and step.number != self._written_off:
-            self._written_off = step.number
-            why = f"step {step.number} flushed it for parameters that nobody used in that step"
-            self.ring._core.write_off("*", norm, why)
 
     def _filled(self, parameter: Tensor, value: float) -> Tensor:
         gradient = torch.full_like(parameter, value)

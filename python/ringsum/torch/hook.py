@@ -3,6 +3,7 @@
 import logging
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple
@@ -143,6 +144,10 @@ class HookState:
             writer_of(state), path, check=check, remove=remove, merge=merge, is_result=is_result
         )
 
+    def flush(self) -> None:
+        """As `DataParallel.flush`. Every rank calls it."""
+        self.ring.make_owed_round(asks=True)
+
     def discard(self) -> None:
         """Says that the script has thrown the last step away. Every rank calls it."""
         self._discards.discard()
@@ -191,8 +196,7 @@ class HookState:
         if bucket.index() == 0:
             self._buckets, self._loss_scale = [], self._scaling.loss_scale()
             self.ringsum_state.check_weights()
-            self._discards.settle_owed_flush(self._make_empty_step)
-            self._discards.request_flush()
+            self._discards.before_pass()
             self._accumulation.begin_pass()
             self._weight, self._guard.objection = private.weight_in_join(self._model()), None
             self._exchange.begin(self._weight, self._loss_scale)
@@ -213,11 +217,6 @@ class HookState:
             self._views = {at: each for at, each in self._views.items() if at <= bucket.index()}
             self._finish()
         return future
-
-    def _make_empty_step(self) -> None:
-        step = self.ring.model_step
-        self._exchange.abstain()
-        self.ring.set_model_step(step)
 
     def _views_of(self, bucket: GradBucket, buffer: Tensor) -> _Views:
         """They keep their buffer, so a new one has another address."""
@@ -259,6 +258,8 @@ class HookState:
         self._accumulation.note_step(averages)
         self._accumulation.earlier = {}
         self._gradient_hooks.collect(None)
+        if self.ring.make_owed_round() and self.last_step:
+            self.last_step = replace(self.last_step, flushed=True)
         self.after_step(self.last_step)
 
     def _add_earlier(self, step: Step, averages: dict[Tensor, Tensor]) -> None:

@@ -8,6 +8,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import replace
 from functools import partial
 from typing import Any, NoReturn
 
@@ -204,12 +205,19 @@ class DataParallel(nn.Module):
             writer_of(state), path, check=check, remove=remove, merge=merge, is_result=is_result
         )
 
+    def flush(self) -> None:
+        """Makes `ringsum_state` exact until the next step. Every worker calls it, between steps.
+
+        The residuals are summed in float32, and a checkpoint holds that sum. No `.grad` changes.
+        """
+        self.ring.make_owed_round(asks=True)
+
     def flush_every(self, steps: int) -> None:
-        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
+        """Has `flush` happen whenever `step` becomes a multiple of that. 0 turns it off."""
         self._flushes.period = operator.index(steps)
 
     def flush_at(self, step: int) -> bool:
-        """Has the residuals be zero once `step` is that. False if it is not 2 steps ahead."""
+        """Has `flush` happen once `step` becomes that. False if it is that already, or more."""
         return self._flushes.add(operator.index(step), self.step)
 
     def discard(self) -> None:
@@ -318,7 +326,6 @@ class DataParallel(nn.Module):
             self._discards,
             self.collectives.writer.lineage,
         )
-        self._discards.is_flush_due = self._is_flush_due
         self.progress.before_loop = self._before_loop
         self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
@@ -389,9 +396,6 @@ class DataParallel(nn.Module):
     def _is_update_due(self) -> bool:
         return bool(self._optimizers) and self._discards.is_update_due()
 
-    def _is_flush_due(self) -> bool:
-        return self._flushes.is_due_on_all(self.step + 1) or self._flushes.is_asked(self.ring)
-
     def _is_mid_step(self) -> bool:
         return self.ring.last_outcome is not self.progress.last_outcome or self._is_update_due()
 
@@ -443,30 +447,15 @@ class DataParallel(nn.Module):
         self.ringsum_state.check_weights()
         if self.ring.bits < 32:
             self._scaling.check_alone()
-        self._discards.settle_owed_flush(self._make_empty_step)
-        self._flushes.before_pass(self.ring, self.progress, self._make_empty_step)
-        self._discards.request_flush()
+        self.ring.make_owed_round()  # Ctrl-C may have come before it.
+        self._discards.before_pass()
+        self._flushes.before_pass(self.ring, self.step + (not self.progress.passes))
         self._tell_step()
         given = self._step_weight if self._weight is None else self._weight
         if weight and given is not None:
             weight = given
         self._pass_weight = weight
         self._exchange.begin(weight, self._scaling.loss_scale())
-
-    def _make_empty_step(self) -> None:
-        """One of the ring's, with no gradient, which the script never sees."""
-
-        def make() -> None:
-            self._exchange.abstain()
-            self.progress.last_outcome = self.ring.last_outcome
-
-        _core.uninterrupted(make)
-        outcome = self.ring.last_outcome
-        if not isinstance(outcome, Step) or outcome.members:
-            raise Diverged(
-                f"at step {self.step} only some workers have a flush due. All must have the same "
-                "model.step, and call flush_every() and flush_at() alike"
-            )
 
     def _end_pass(self) -> _core.Bucket | None:
         """A graph or a traceback that the script holds may make it look as if it went on."""
@@ -491,7 +480,6 @@ class DataParallel(nn.Module):
         if outcome is None or outcome is self.progress.last_outcome:
             is_sender = self.collectives.rank == self.follower.buffer_sender
             metadata = {"(fingerprint)": ours, **self._buffer_sync.metadata(is_sender, self.step)}
-            metadata |= self._flushes.metadata()
             outcome = self._exchange.finish(lambda: metadata, self.follower.note)
         self._deliver(outcome, ours)
 
@@ -505,7 +493,6 @@ class DataParallel(nn.Module):
         exchange, gradients = self._exchange, {}
         if isinstance(outcome, Step):
             is_earlier_alike = self._replica.check(ours, outcome, self.step)
-            self._flushes.note_step(outcome)
             gradients = exchange.averages(outcome, self._scaling.loss_scale())
             if self._accumulation.is_continued and not outcome.sums["(weight)"][0]:
                 raise Unsupported(f"all gave a step's later pass the weight 0, but {ONE_WEIGHT}")
@@ -545,6 +532,8 @@ class DataParallel(nn.Module):
         else:
             _core.uninterrupted(count)
         self._accumulation.earlier = {}
+        if self.ring.make_owed_round() and step:
+            self.last_step = replace(step, flushed=True)
         if isinstance(outcome, BadInput):
             self._refuse(outcome)
 

@@ -207,8 +207,9 @@ impl<B: Backend> Worker<B> {
             self.withdraw(now);
         }
         let name = &self.consensus.me().name;
-        // A worker that leaves has no more gradients to spoil a step with.
-        let is_faulty = self.consensus.is_faulty() && !self.consensus.is_leaving();
+        // A worker that leaves has no more gradients to spoil a step with, and an owed round takes none.
+        let has_gradient = !(self.consensus.is_leaving() || self.delivery.seen.is_owed_round());
+        let is_faulty = self.consensus.is_faulty() && has_gradient;
         let refusal = is_faulty.then(|| Refusal::of_faulty(name.clone()));
         self.delivery.begin(self.settings.shape.tensor_count(), refusal);
         Ok(())

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use ringsum_protocol::{Call, Goal, Notes, Outcome, Round, WriteOff};
+use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
 
 use super::{Caller, Ring, digest_gradient};
 use crate::Error;
@@ -102,9 +102,9 @@ impl Ring {
         self.node.state.lock().worker.leave_by_owed_round();
     }
 
-    /// Whether the next round that the caller will be given is an owed one.
-    pub fn is_owed_round_next(&self) -> bool {
-        self.node.state.lock().worker.seen().is_owed_round()
+    /// Where the next round that the caller will be given begins.
+    pub fn seen(&self) -> Position {
+        self.node.state.lock().worker.seen()
     }
 
     /// The caller has thrown away these sums of the step that it was last given.

@@ -209,12 +209,14 @@ impl Checker {
         promise!("abort", told.is_none(), "{told:?} was told that {attempt:?} did not count");
     }
 
-    fn check_contributions(&self, Outcome { attempt, skipped, notes, sum, .. }: &Outcome) {
+    fn check_contributions(&self, outcome: &Outcome) {
+        let Outcome { attempt, skipped, notes, sum, is_owed, .. } = outcome;
         let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
         let enough = members.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
-        let is_whole = skipped.is_empty() && self.founders().all(|it| view.rank_of(it).is_some());
+        let is_whole = (skipped.is_empty() || *is_owed)
+            && self.founders().all(|it| view.rank_of(it).is_some());
         promise!("lockstep", is_whole || !view.is_lockstep, "{attempt:?} lacks a worker");
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());

@@ -15,6 +15,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from rich.console import Console
 from rich.table import Table
+from ringsum.checkpoints import Folder
 from ringsum.lab import Fleet
 
 WORKERS, FEWER_WORKERS = 8, 5
@@ -139,28 +140,35 @@ def direct(folder):
                     console.print("[red]SIGTERM to all: the job saves and pauses")
                     fleet.ask_to_stop(GRACE_SECONDS)
 
-    paused_at = max(audience.steps)
+    paused_at, owed = max(audience.steps), owed_in(folder)
     counted = sum(len(said["batches"]) for said in audience.steps.values())
     epochs = round(counted / BATCHES) + 1
     console.print(f"[green]launching it again, on {FEWER_WORKERS} workers")
     with audience.launch(FEWER_WORKERS, folder, epochs) as fleet:
         list(audience.follow(fleet, 0))
-    return judge(audience, paused_at, epochs)
+    return judge(audience, paused_at, owed, epochs)
 
 
-def judge(audience, paused_at, epochs):
+def owed_in(folder):
+    """What compression had put off by the pause, for the values that the workers report."""
+    checkpoints = Folder(folder)
+    _, (tensor,) = checkpoints.tensors(checkpoints.newest(), "(owed)/owed/0:0.weight")
+    return np.frombuffer(tensor.buffer, np.float32).reshape(tensor.shape).diagonal()[::16]
+
+
+def judge(audience, paused_at, owed, epochs):
     """Prints what was measured, and returns whether the promises held."""
     steps = list(audience.steps.values())
     agreed = sum(len(seen) == 1 for seen in audience.weights.values())
     counts = Counter(tuple(batch) for said in steps for batch in said["batches"])
     once = sum(count == 1 for count in counts.values())
 
-    # A pause flushes what compression has held back, so by then all must have been delivered.
+    # All that was submitted before the pause has been delivered, or is in its checkpoint.
     first = [said for said in steps if said["step"] <= paused_at]
     counted = [(said["step"], *batch) for said in first for batch in said["batches"]]
     submitted = np.sum([audience.gradients[each] for each in counted], 0)
     delivered = np.sum([said["delivered"] for said in first], 0)
-    leak = np.linalg.norm(delivered - submitted) / np.linalg.norm(submitted)
+    leak = np.linalg.norm(delivered + owed - submitted) / np.linalg.norm(submitted)
 
     sent = np.median(np.diff([audience.bytes_sent[step] for step in range(1, KILL_STEP)]))
     uncompressed = 2 * (WORKERS - 1) / WORKERS * 4 * VALUES
@@ -174,7 +182,7 @@ def judge(audience, paused_at, epochs):
         "agreement", f"the same weights on every worker in {agreed} of {len(steps)} steps"
     )
     table.add_row("data", f"{once} of {epochs * BATCHES} batches counted exactly once")
-    table.add_row("conservation", f"gradients delivered = submitted, to {leak:.0e} of their size")
+    table.add_row("conservation", f"delivered + saved = submitted, to {leak:.0e} of their size")
     console.print("", table)
     return agreed == len(steps) and once == len(counts) == epochs * BATCHES and leak < 1e-5
 

@@ -20,7 +20,6 @@ from job_scripts import (
     history,
     variant,
 )
-from open_bugs import given, is_open
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.job import requests, tasks
@@ -77,7 +76,7 @@ def test_a_pause_under_compression_flushes_first_so_that_no_residual_is_lost(lau
     assert "written off" in launch(variant(Pausing, epochs=4)).ends().output()
 
 
-def test_a_pauses_flush_that_falls_in_an_evaluation_is_written_off_aloud(launch):
+def test_a_pause_two_steps_before_an_evaluation_loses_no_residual(launch):
     class Pausing(Script):
         options = {"bits": 2}
 
@@ -91,7 +90,8 @@ def test_a_pauses_flush_that_falls_in_an_evaluation_is_written_off_aloud(launch)
             if (place, self.job.step) == ("loss", 4) and self.once("pause"):
                 self.job.request("pause")
 
-    assert "written off" in launch(Pausing).ends(LOST, LOST, LOST).output()
+    launch(Pausing).ends(LOST, LOST, LOST)
+    assert "written off" not in launch(Pausing).ends().output()
 
 
 class Compressed(Script):
@@ -110,7 +110,7 @@ class Requesting(Compressed):
 def test_a_pause_that_meets_a_periodic_save_loses_no_residual(launch):
     crew = launch(Requesting, 2).ends(LOST, LOST)
     assert "written off" not in crew.output()
-    assert Folder(crew.folder / "exp").newest().step == 5
+    assert Folder(crew.folder / "exp").newest().step == 3
 
 
 class Draining(Compressed):
@@ -153,21 +153,18 @@ def test_a_drain_next_to_a_periodic_save_of_an_objects_tensors_loses_no_residual
     assert "written off" not in output and "w2 evicted" not in output
 
 
-@is_open("a-saves-extra-round-took-a-flush")
 def test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual(launch):
     crew = launch(variant(Averaging, add_tasks=lambda self: self.job.every(self.job.save, steps=7)))
-    given(crew.codes() == [0, 0, 128 + SIGTERM], crew.output())
-    assert "written off" not in crew.output()
+    assert "written off" not in crew.ends(0, 0, 128 + SIGTERM).output()
 
 
-@is_open("a-flush-in-an-evaluation-is-lost")
 def test_a_pause_just_before_an_evaluation_loses_no_residual(launch):
     def add_tasks(self):
         self.job.evaluate("valid", lambda _: {"items": 1}, self.data(), steps=4)
 
-    crew = launch(variant(Requesting, add_tasks=add_tasks), 2)
-    given(crew.codes() == [LOST, LOST], crew.output())
-    assert "written off" not in crew.output()
+    script = variant(Requesting, add_tasks=add_tasks, steps=6)
+    launch(script, 2).ends(LOST, LOST)
+    assert "written off" not in launch(script, 2).ends().output()
 
 
 def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):

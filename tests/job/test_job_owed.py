@@ -1,0 +1,130 @@
+"""A pause, an exact save and a leaver keep the residuals, and put none of them into an update."""
+
+import shutil
+from signal import SIGKILL, SIGTERM
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import Script, check_each_item_once, variant
+from ringsum.checkpoints import Folder
+from ringsum.core.errors import LOST
+from ringsum.job import load_checkpoint, requests, tasks
+from ringsum.torch import Batches
+from torch import nn
+
+FULL_STEPS = 6
+
+
+class Uneven(Script):
+    """An epoch's last step has one item, and the others 128. Its updates take no notice."""
+
+    steps, epochs, micro_batches = FULL_STEPS + 4, None, 1
+    options = {"bits": 2, "straggler_wait": float("inf"), "save_every": None}
+    pauses_in = None
+
+    def make_model(self):
+        return nn.Sequential(nn.Linear(8, 4096), nn.Tanh(), nn.Linear(4096, 4))
+
+    def make_optimizer(self):
+        return torch.optim.SGD(self.model.parameters(), 1e-3)
+
+    def data(self):
+        return Batches(range(128 * FULL_STEPS + 1), 64)
+
+    def update(self):
+        gradient = torch.cat([each.grad.flatten() for each in self.model.parameters()])
+        self.record("norm", norm=float(gradient.norm()), weight=self.job.weight)
+        self.optimizer.step()
+
+    def at(self, place):
+        if (place, self.job.step) == ("loss", self.pauses_in) and self.once("pause"):
+            self.job.request("pause")
+
+
+def norms(crew):
+    return {event["step"]: event["norm"] for event in crew.events("norm")}
+
+
+def start_anew(crew):
+    shutil.rmtree(crew.folder / "exp")
+    for path in [*crew.folder.glob("*.jsonl"), *crew.folder.glob("*.out")]:
+        path.unlink()
+
+
+def assert_same_weights(ours, theirs):
+    assert all(torch.equal(ours["model"][name], each) for name, each in theirs["model"].items())
+
+
+@pytest.mark.parametrize("pauses_in", [FULL_STEPS - 2, FULL_STEPS - 1])
+def test_a_pause_before_an_epochs_short_step_leaves_that_step_its_size(launch, pauses_in):
+    crew = launch(Uneven, 2).ends()
+    assert min(crew.events("norm"), key=lambda event: event["weight"])["step"] == FULL_STEPS
+    unbroken = norms(crew)
+    start_anew(crew)
+    launch(variant(Uneven, pauses_in=pauses_in), 2).ends(LOST, LOST)
+    crew = launch(Uneven, 2).ends()
+    assert all(norm < 1.5 * unbroken[step] for step, norm in norms(crew).items())
+    assert "written off" not in crew.output()
+
+
+def test_a_pause_saves_first_without_the_owed_sum_and_makes_no_further_step(launch):
+    crew = launch(variant(Uneven, pauses_in=2), 2).ends(LOST, LOST)
+    folder = Folder(crew.folder / "exp")
+    first, second = folder.log.last().kept
+    assert (first.step, first.tags, second.step, second.tags) == (3, [], 3, ["paused"])
+    assert not folder.tensors(first, "(owed)")[1]
+    shapes = {each.shape for each in folder.tensors(second, "(owed)")[1]}
+    assert {(4096, 8), (4, 4096)} <= shapes
+    assert load_checkpoint(crew.folder / "exp").keys() == {"model", "optimizer", "scheduler", "ema"}
+    assert "written off" not in launch(Uneven, 3).ends().output()
+
+
+def test_a_resume_from_an_exact_save_has_the_bits_of_an_unbroken_run(launch):
+    script = variant(Uneven, options=Uneven.options | {"save_every": 3, "exact_saves": True})
+    crew = launch(script, 2).ends()
+    unbroken = crew.result()
+    start_anew(crew)
+    crew = launch(variant(script, pauses_in=5), 2).ends(LOST, LOST)
+    crew = launch(script, 2).ends()
+    assert_same_weights(crew.result(), unbroken)
+
+    start_anew(crew)
+    faults = [(name, "loss", 9, SIGKILL) for name in ("w0", "w1")]
+    crew = launch(variant(script, faults=faults), 2).ends(-SIGKILL, -SIGKILL)
+    crew = launch(script, 2).ends()
+    assert_same_weights(crew.result(), unbroken)
+    assert "the checkpoint does not hold them" not in crew.output()
+
+
+def test_a_pause_inside_an_evaluation_loses_no_residual(launch):
+    class Scoring(Uneven):
+        def add_tasks(self):
+            tasks._SECONDS_A_ROUND = 0.0
+            self.job.evaluate("valid", self.score, Batches(range(30), 1), steps=4)
+
+        def score(self, _):
+            if self.once("pause"):
+                self.job.request("pause")
+            return {"items": 1}
+
+    crew = launch(Scoring, 2).ends(LOST, LOST)
+    assert Folder(crew.folder / "exp").newest().step == 4
+    assert "written off" not in launch(Scoring, 2).ends().output()
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_a_leaver_before_an_epochs_short_step_leaves_that_step_its_size(launch, step):
+    class Draining(Uneven):
+        steps, faults = None, [("w2", "loss", step, SIGTERM)]
+        epochs = 3
+
+        def data(self):
+            requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+            return Batches(range(64 * (8 + step * 3) + 1), 64)
+
+    crew = launch(Draining).ends(0, 0, 128 + SIGTERM)
+    sizes = [event["norm"] for event in crew.events("norm") if event["weight"] == 1]
+    assert len(set(sizes)) == 3 and max(sizes) < 100
+    assert "written off" not in crew.output()
+    check_each_item_once(crew, 3, range(64 * (8 + step * 3) + 1))

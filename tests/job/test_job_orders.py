@@ -7,6 +7,7 @@ from signal import SIGKILL, SIGSTOP
 import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
+from ringsum import Ring
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN, LOST
 from watching import command
@@ -68,10 +69,11 @@ def test_an_order_outlives_the_only_worker_that_had_it(launch, what):
 
 def test_a_pause_is_answered_though_one_member_dies_in_it_and_another_freezes(launch):
     class Struck(Endless):
-        def at(self, place):
-            if self.job._requests._carried:
-                self.faults = [("w0", place, 0, SIGKILL), ("w1", place, 0, SIGSTOP)]
-            super().at(place)
+        faults = [("w0", "owed", 0, SIGKILL), ("w1", "owed", 0, SIGSTOP)]
+
+        def add_tasks(self):
+            request = Ring.request_owed_round
+            Ring.request_owed_round = lambda ring: (request(ring), self.at("owed"))
 
     crew = launch(variant(Struck, options={"save_every": None, "bits": 2}), 5)
     crew.reach(3)

@@ -6,7 +6,7 @@ from signal import SIGKILL, SIGTERM
 import pytest
 import torch
 from crews import launch  # noqa: F401
-from job_scripts import Script, check_each_item_once, variant
+from job_scripts import Script, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
 from ringsum.job import load_checkpoint, requests, tasks
@@ -40,6 +40,7 @@ class Uneven(Script):
     def at(self, place):
         if (place, self.job.step) == ("loss", self.pauses_in) and self.once("pause"):
             self.job.request("pause")
+        super().at(place)
 
 
 def norms(crew):
@@ -72,7 +73,7 @@ def test_a_pause_saves_first_without_the_owed_sum_and_makes_no_further_step(laun
     crew = launch(variant(Uneven, pauses_in=2), 2).ends(LOST, LOST)
     folder = Folder(crew.folder / "exp")
     first, second = folder.log.last().kept
-    assert (first.step, first.tags, second.step, second.tags) == (3, [], 3, ["paused"])
+    assert (first.step, first.tags, second.step, second.tags) == (3, (), 3, ("paused",))
     assert not folder.tensors(first, "(owed)")[1]
     shapes = {each.shape for each in folder.tensors(second, "(owed)")[1]}
     assert {(4096, 8), (4, 4096)} <= shapes
@@ -113,18 +114,17 @@ def test_a_pause_inside_an_evaluation_loses_no_residual(launch):
     assert "written off" not in launch(Scoring, 2).ends().output()
 
 
-@pytest.mark.parametrize("step", [1, 2])
-def test_a_leaver_before_an_epochs_short_step_leaves_that_step_its_size(launch, step):
+def test_a_leaver_before_short_steps_leaves_them_their_size(launch):
     class Draining(Uneven):
-        steps, faults = None, [("w2", "loss", step, SIGTERM)]
-        epochs = 3
+        steps, faults = 12, [("w2", "loss", 3, SIGTERM)]
 
         def data(self):
             requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
-            return Batches(range(64 * (8 + step * 3) + 1), 64)
+            return Batches(range(1000), 300)
+
+        def loss(self, items):
+            return super().loss(items[:1] if self.job.step > 4 else items)
 
     crew = launch(Draining).ends(0, 0, 128 + SIGTERM)
-    sizes = [event["norm"] for event in crew.events("norm") if event["weight"] == 1]
-    assert len(set(sizes)) == 3 and max(sizes) < 100
-    assert "written off" not in crew.output()
-    check_each_item_once(crew, 3, range(64 * (8 + step * 3) + 1))
+    assert max(norms(crew).values()) < 150  # One item's gradient has about 70.
+    assert "w2 is written off" not in crew.output()

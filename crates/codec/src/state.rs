@@ -153,7 +153,8 @@ impl SharedState {
                 is_zero &= has_no_sum;
             }
         }
-        if !is_left {
+        // A flush with no gradient may be an owed round, whose sum goes back into the residuals.
+        if !is_left && has_gradient {
             self.residual_weight = 0.0;
         } else if has_gradient {
             self.residual_weight = load.residual_weight_after(settings);

@@ -1,125 +1,205 @@
-//! Row and column scales, which all members derive from past sums.
+//! The row and column scales of a tile, which are taken from the tile itself and sent with it.
 //!
-//! A rotation spreads a block's quantization error evenly, so small values drown beside large ones.
-//! Dividing each value by the usual size of its row and column first, and multiplying it again
-//! afterwards, gives every value noise in proportion to its own size.
-//!
-//! Only *shares* are kept: each row's and column's part in a step's energy, as a running mean. So
-//! a spike counts as one ordinary step, and a change of loss scale changes nothing.
+//! A rotation spreads noise evenly, and Adam would magnify what lands on quiet values. So a tile is
+//! first divided by its columns' norms, and then by its rows', each to the power 0.75. For any power
+//! up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
 
-use crate::matrix::Dimensions;
-use crate::simd::{LANES, Line};
-use crate::state::{StateError, take};
-use crate::tally::MatrixTally;
+use bytemuck::Zeroable;
 
-/// An idle row's share must not decay into the subnormals, which are slow.
-const LEAST_SHARE: f32 = 1e-12;
+use crate::bits::places;
+use crate::energy::Squares;
+use crate::ladder::{LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose};
+use crate::mask::Mask;
+use crate::memory::{Row, get, only, set, times};
+use crate::simd::{Line, Vector, inlined, unrolled};
+use crate::tiling::{ACROSS, SIDE, Tile};
 
-/// The rows of a matrix, or its columns.
-#[derive(Clone, Debug)]
-pub struct Side {
-    /// They average 1.
-    shares: Vec<f32>,
-    sizes: Vec<Line>,
-    inverses: Vec<Line>,
-    floor: f32,
+/// Rows or columns with fewer live values than this, on average, have no scales.
+const LEAST_VALUES: usize = 8;
+/// Scattered zeros escape the inequality. Scales that would multiply the noise by more are not used.
+const MOST_GAIN: f32 = 1.1;
+
+/// A bit for each column and each row whose scale is sent.
+#[derive(Clone, Copy)]
+pub struct Scaled {
+    columns: u64,
+    rows: u64,
 }
 
-impl Side {
-    fn new(len: usize, floor: f32) -> Self {
-        let lines = vec![Line([1.0; LANES]); len / LANES + 2];
-        let mut side =
-            Self { shares: vec![1.0; len], sizes: lines.clone(), inverses: lines, floor };
-        side.derive_sizes();
-        side
+impl Scaled {
+    pub const NONE: Self = Self { columns: 0, rows: 0 };
+
+    /// Of a tile with this `mask`, which would be `full` without zeros.
+    pub fn new(mask: &Mask, full: &Mask, is_matrix: bool) -> Self {
+        let sent = |of: fn(&Mask) -> u64| {
+            let pays = |mask| {
+                let scales = of(mask).count_ones() as usize;
+                scales > 1 && mask.count >= LEAST_VALUES * scales
+            };
+            if pays(mask) && pays(full) { of(mask) } else { 0 }
+        };
+        let columns = if is_matrix { sent(|mask| mask.live_columns) } else { 0 };
+        Self { columns, rows: sent(|mask| mask.live_rows) }
     }
 
-    /// The root of each share, and then enough for a vector to overshoot.
+    /// In bytes.
+    pub fn len(self) -> usize {
+        match (self.columns.count_ones() + self.rows.count_ones()) as usize {
+            0 => 0,
+            scales => (2 * LADDER_BITS + RUNG_BITS * scales).div_ceil(8),
+        }
+    }
+
     #[inline(always)]
-    pub fn sizes(&self) -> &[f32] {
-        bytemuck::cast_slice(&self.sizes)
+    fn are_all(self) -> bool {
+        self.columns & self.rows == u64::MAX
     }
 
-    /// One over each of `sizes`.
+    /// Among the rungs of [`Codes`].
     #[inline(always)]
-    pub fn inverses(&self) -> &[f32] {
-        bytemuck::cast_slice(&self.inverses)
-    }
-
-    fn follow<T: Copy + Into<u64>>(&mut self, energies: &[T], rate: f32) {
-        let total: u128 = energies.iter().map(|&energy| u128::from(energy.into())).sum();
-        if total == 0 {
-            return;
-        }
-        let weight = rate * self.shares.len() as f32 / total as f32;
-        for (share, &energy) in self.shares.iter_mut().zip(energies) {
-            *share = ((1.0 - rate) * *share + weight * energy.into() as f32).max(LEAST_SHARE);
-        }
-        self.derive_sizes();
-    }
-
-    fn derive_sizes(&mut self) {
-        let [sizes, inverses] = [&mut self.sizes, &mut self.inverses]
-            .map(|lines| bytemuck::cast_slice_mut::<_, f32>(lines));
-        let derived = sizes.iter_mut().zip(inverses);
-        for (share, (size, inverse)) in self.shares.iter().zip(derived) {
-            *size = (share + self.floor).sqrt();
-            *inverse = 1.0 / *size;
-        }
+    fn places(self) -> impl Iterator<Item = usize> {
+        places(self.columns).chain(places(self.rows).map(|row| SIDE + row))
     }
 }
 
-#[derive(Clone, Debug)]
-pub struct Matrix {
-    pub dimensions: Dimensions,
-    /// The energy of the largest block in the last step that had any: the unit for tallying rows.
-    pub peak_energy: f64,
-    /// Steps that have been folded in.
-    steps: u64,
-    pub rows: Side,
-    pub columns: Side,
-    /// The least size of a row, relative to the largest in the same block.
-    pub least_row: f32,
+/// A tile's scales. The columns' come first, and then the rows'. A side that has none is on the top rung.
+#[derive(Clone, Copy)]
+pub struct Codes {
+    ladders: [u8; 2],
+    rungs: [u8; 2 * SIDE],
 }
 
-impl Matrix {
-    pub fn new(dimensions: Dimensions, floor: f32) -> Self {
-        let (rows, columns) = (
-            Side::new(dimensions.scaled_rows(), 0.0),
-            Side::new(dimensions.scaled_columns(), floor),
-        );
-        Self { dimensions, peak_energy: 0.0, steps: 0, rows, columns, least_row: floor.sqrt() }
-    }
+impl Codes {
+    const EVEN: Self = Self { ladders: [0; _], rungs: [0; _] };
 
-    pub fn follow(&mut self, tally: &MatrixTally, rate: f32) {
-        // Early on this is a plain mean, which forgets the even start sooner.
-        let rate = rate.max(1.0 / (self.steps as f32 + 2.0));
-        self.columns.follow(tally.columns(), rate);
-        if let Some(rows) = tally.rows(self.peak_energy) {
-            self.rows.follow(rows, rate);
-        }
-        self.peak_energy = tally.peak_energy;
-        self.steps = self.steps.saturating_add(1);
-    }
-
-    pub fn write(&self, write: &mut impl FnMut(&[u8])) {
-        write(&self.steps.to_le_bytes());
-        write(&self.peak_energy.to_le_bytes());
-        write(bytemuck::cast_slice(&self.rows.shares));
-        write(bytemuck::cast_slice(&self.columns.shares));
-    }
-
-    /// `bytes` must be long enough.
-    pub fn read(&mut self, bytes: &mut &[u8]) -> Result<(), StateError> {
-        (self.steps, self.peak_energy) = (take(bytes), take(bytes));
-        for side in [&mut self.rows, &mut self.columns] {
-            let possible = LEAST_SHARE..=2.0 * side.shares.len() as f32;
-            side.shares.fill_with(|| take(bytes));
-            if !side.shares.iter().all(|share| possible.contains(share)) {
-                return Err(StateError::Damaged);
+    /// Divides a tile of about unit energy by its scales. Gives those, and the energy that it has then.
+    #[inline(always)]
+    pub fn divide<V: Vector>(tile: &mut Tile, mask: &Mask, scaled: Scaled) -> (Self, f32) {
+        V::call(inlined!(move || {
+            let (mut codes, mut columns) = (Self::EVEN, Squares::<V>::new());
+            for row in 0..mask.height() {
+                columns.add(get(tile, row));
             }
-            side.derive_sizes();
-        }
-        Ok(())
+            if scaled.columns != 0 {
+                let mut lines = [Line::zeroed(); ACROSS];
+                set(&mut lines, 0, columns.0);
+                codes.ladders[0] = choose(bytemuck::cast_ref(&lines), &mut codes.rungs[..SIDE]);
+            }
+
+            let (inverses, mut rows) = (codes.columns::<V>(&codes.ladder(0).inverses), [0.0; SIDE]);
+            for row in 0..mask.height() {
+                let mut squares = Squares::new();
+                squares.add(product(get(tile, row), inverses));
+                rows[row] = squares.total();
+            }
+            if scaled.rows != 0 {
+                codes.ladders[1] = choose(&rows, &mut codes.rungs[SIDE..]);
+            }
+
+            let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
+            for row in 0..mask.height() {
+                energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
+            }
+            if mask.is_scattered()
+                && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
+            {
+                return (Self::EVEN, columns.total());
+            }
+            for row in 0..mask.height() {
+                let divided = times(product(get(tile, row), inverses), codes.row(row, by_row));
+                set(tile, row, divided);
+            }
+            (codes, energy)
+        }))
     }
+
+    /// Gives `each` of the first `height` rows of `tile` times its scales, with zeros outside `mask`.
+    #[inline(always)]
+    pub fn multiply<V: Vector>(
+        &self,
+        tile: &Tile,
+        (mask, height): (&Mask, usize),
+        mut each: impl FnMut(usize, Row<V>),
+    ) {
+        let columns = self.columns::<V>(&self.ladder(0).scales);
+        for row in 0..height {
+            let values = only(get(tile, row), mask.rows[row]);
+            each(row, times(product(values, columns), self.row(row, &self.ladder(1).scales)));
+        }
+    }
+
+    /// A byte for the ladders, and then the rungs that are sent.
+    #[inline(always)]
+    pub fn write(&self, scaled: Scaled, bytes: &mut [u8]) {
+        let Some((ladders, bytes)) = bytes.split_first_mut() else { return };
+        *ladders = self.ladders[0] | self.ladders[1] << LADDER_BITS;
+        let (mut sent, mut packed) = (self.rungs, [[0; RUNG_BITS]; 2 * SIDE / 8]);
+        if !scaled.are_all() {
+            sent.fill(0);
+            scaled.places().enumerate().for_each(|(index, place)| sent[index] = self.rungs[place]);
+        }
+        for (packed, rungs) in packed.iter_mut().zip(sent.as_chunks::<8>().0) {
+            let word =
+                rungs.iter().rev().fold(0, |word, &rung| word << RUNG_BITS | u32::from(rung));
+            packed.copy_from_slice(&word.to_le_bytes()[..RUNG_BITS]);
+        }
+        bytes.copy_from_slice(&packed.as_flattened()[..bytes.len()]);
+    }
+
+    #[inline(always)]
+    pub fn read(scaled: Scaled, bytes: &[u8]) -> Self {
+        let Some((ladders, bytes)) = bytes.split_first() else { return Self::EVEN };
+        let (mut sent, mut packed) = ([0; 2 * SIDE], [[0; RUNG_BITS]; 2 * SIDE / 8]);
+        packed.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+        for ([a, b, c], rungs) in packed.into_iter().zip(sent.as_chunks_mut::<8>().0) {
+            // Spreads eight rungs out, each to a byte of its own.
+            let mut word = u64::from(u32::from_le_bytes([a, b, c, 0]));
+            word = (word | word << 20) & 0x0000_0fff_0000_0fff;
+            word = (word | word << 10) & 0x003f_003f_003f_003f;
+            *rungs = ((word | word << 5) & 0x0707_0707_0707_0707).to_le_bytes();
+        }
+        let mut codes = Self { ladders: [*ladders, ladders >> LADDER_BITS], rungs: sent };
+        if !scaled.are_all() {
+            codes.rungs.fill(0);
+            scaled.places().enumerate().for_each(|(index, place)| codes.rungs[place] = sent[index]);
+        }
+        codes
+    }
+
+    #[inline(always)]
+    fn ladder(&self, side: usize) -> &'static Ladder {
+        &LADDERS[usize::from(self.ladders[side]) % LADDERS.len()]
+    }
+
+    #[inline(always)]
+    fn columns<V: Vector>(&self, table: &[f32; RUNGS]) -> Row<V> {
+        let mut lines = [Line::zeroed(); ACROSS];
+        let values: &mut [f32; SIDE] = bytemuck::cast_mut(&mut lines);
+        for column in 0..SIDE {
+            values[column] = table[usize::from(self.rungs[column]) % RUNGS];
+        }
+        get(&lines, 0)
+    }
+
+    #[inline(always)]
+    fn row(&self, row: usize, table: &[f32; RUNGS]) -> f32 {
+        table[usize::from(self.rungs[SIDE + row]) % RUNGS]
+    }
+
+    /// Of the live values' scales: what they multiply evenly spread noise by.
+    #[inline(always)]
+    fn mean_square<V: Vector>(&self, mask: &Mask) -> f32 {
+        let (columns, mut squares) = (self.columns::<V>(&self.ladder(0).scales), Squares::new());
+        for row in 0..mask.height() {
+            squares
+                .add(times(only(columns, mask.rows[row]), self.row(row, &self.ladder(1).scales)));
+        }
+        squares.total() / mask.count as f32
+    }
+}
+
+#[inline(always)]
+fn product<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = a[i].mul(b[i]));
+    a
 }

@@ -195,7 +195,7 @@ impl<F: Clone> Run<F> {
         self.relays_due() + decodes.unwrap_or(0) + usize::from(self.may_start())
     }
 
-    /// How much of its residual a chunk feeds back depends on the divisor.
+    /// No result can be decoded before the divisor, so no other chunk may get in its way.
     fn may_encode(&self, chunk: usize) -> bool {
         self.awaited_divisor.is_none_or(|divisor| divisor == chunk)
     }
@@ -284,6 +284,7 @@ mod tests {
     /// How many chunks a member starts before any result is back, if each message has `bytes`.
     fn started(bytes: usize) -> usize {
         let chunk = |index: usize| Chunk {
+            rank: 0,
             route: Route { parent: Some(Hop { member: 1, extra_bits: 0 }), ..Route::default() },
             blocks: index..index + 1,
             tensors: 0..1,

@@ -31,9 +31,7 @@ class Rounds:
         self.may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
         self.unseen = Unseen(handle)
-        self._outcomes = Outcomes(
-            handle.name, tensors, handle.core.compressed_values(), self.unseen
-        )
+        self._outcomes = Outcomes(handle.name, tensors, self.unseen)
         self._has_summed = False
 
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:

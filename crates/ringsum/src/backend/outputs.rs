@@ -7,17 +7,14 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use ringsum_codec::offload::Target;
 use ringsum_codec::{Codec, Dtype, Layout, Place, Sink};
 use ringsum_engine::Few;
-use ringsum_gpu::{Scaled, Tensor};
 
-use super::Gpus;
 use super::upload_queue::{Full, Piece, Room, UploadQueue};
 use crate::floats::Floats;
 
@@ -41,13 +38,10 @@ pub enum Destination {
     Ignored,
     Memory(Dtype, Arc<dyn Writable>),
     UploadQueue(Dtype),
-    /// They are decoded there.
-    Gpu(Arc<Tensor>),
 }
 
 pub struct Outputs {
     pub sums: Arc<Floats>,
-    pub(crate) gpus: OnceLock<Gpus>,
     /// The block of the tensor by which diverted sums are divided. It must be decoded first.
     divisor: Option<usize>,
     destinations: Vec<Mutex<Destination>>,
@@ -67,7 +61,6 @@ impl Outputs {
     pub(super) fn with_sums(layout: &Layout, divisor: Option<usize>, sums: Floats) -> Self {
         Self {
             sums: Arc::new(sums),
-            gpus: OnceLock::new(),
             divisor: divisor.map(|tensor| layout.tensor_blocks(tensor).start),
             destinations: layout.tensors().iter().map(|_| Mutex::new(Destination::Sums)).collect(),
             open: Mutex::new((1.0, None)),
@@ -99,11 +92,7 @@ impl Outputs {
             }
         }
         self.open.lock().1.take().inspect(|uploads| uploads.close());
-        self.is_intact.swap(false, SeqCst) && self.gpu_failure().is_none()
-    }
-
-    pub(crate) fn gpu_failure(&self) -> Option<String> {
-        self.gpus.get()?.failure()
+        self.is_intact.swap(false, SeqCst)
     }
 
     /// Every block is about to be decoded, and no job of an earlier attempt is left.
@@ -152,50 +141,12 @@ impl Outputs {
             (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()).start);
         let (destinations, factor) = self.of(codec, tensors.clone());
 
-        let on_gpus = Few::from_iter(destinations.iter().map(|to| match to {
-            Destination::Gpu(tensor) => Some(Scaled { tensor, factor }),
-            _ => None,
-        }));
-        codec.decode_to(step, blocks, result, |place| {
-            match &on_gpus[place.tensor - tensors.start] {
-                Some(tensor) => Target::Resident(tensor),
-                None => {
-                    let to = (&destinations[place.tensor - tensors.start], factor);
-                    // SAFETY: the place belongs to our blocks, and `destinations` and `room` outlive
-                    // the call.
-                    Target::Host(unsafe { self.sink(layout, place, to, (&mut room, first)) })
-                }
-            }
+        let findings = codec.decode(step, blocks, result, |place| {
+            let to = (&destinations[place.tensor - tensors.start], factor);
+            // SAFETY: the place belongs to our blocks, and `destinations` and `room` outlive the call.
+            unsafe { self.sink(layout, place, to, (&mut room, first)) }
         });
-    }
-
-    /// Lends an owner the sink for all of a chunk, unless it would have to wait for one. `work` says
-    /// whether it has filled that.
-    ///
-    /// # Safety
-    /// No other thread may be decoding this place.
-    pub(super) unsafe fn lend<T>(
-        &self,
-        codec: &Codec,
-        place: Place,
-        work: impl FnOnce(Sink<'_>) -> Option<(T, bool)>,
-    ) -> Option<(T, bool)> {
-        let (destinations, factor) = self.of(codec, place.tensor..place.tensor + 1);
-        let first = codec.layout().tensor_values(place.tensor).start + place.values.start;
-        let mut room = match destinations[0] {
-            Destination::Sums | Destination::Memory(..) => None,
-            Destination::UploadQueue(_) if !self.is_full() => {
-                Some(self.try_reserve(first..first + place.values.len()).ok()??)
-            }
-            _ => return None,
-        };
-        let to = (&destinations[0], factor);
-        // SAFETY: the caller's promise, and `destinations` and `room` outlive the work.
-        let done = work(unsafe { self.sink(codec.layout(), place, to, (&mut room, first)) });
-        if !matches!(done, Some((_, true))) {
-            room.iter_mut().for_each(|room| room.pieces.clear());
-        }
-        done
+        codec.absorb(&findings);
     }
 
     /// `room` is for a chunk whose `first` value lies there in the whole sum.
@@ -225,7 +176,6 @@ impl Outputs {
                 room.pieces.push(Piece { tensor, values: values.clone(), bytes });
                 (*dtype, room.uploads.memory.bytes(), offset)
             }
-            (Destination::Gpu(_), _) => unreachable!("it has no sink on the host"),
             (Destination::Ignored, _) => return Sink::discard(),
             (Destination::Nowhere, _) | (Destination::UploadQueue(_), None) => {
                 self.is_intact.store(false, SeqCst);

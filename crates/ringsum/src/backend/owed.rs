@@ -9,6 +9,7 @@ use ringsum_protocol::Owed;
 
 use super::Outputs;
 use crate::floats::Floats;
+use crate::residual::Accounts;
 
 struct Frozen(Arc<Floats>);
 
@@ -57,13 +58,15 @@ impl Share {
         Self { owed, members: members as f32, void }
     }
 
-    /// `residual` holds these `values` of the whole.
-    pub fn add_to(&self, residual: &mut [f32], values: Range<usize>) {
+    /// The `accounts` are of these `values` of the whole.
+    pub fn add_to(&self, accounts: &mut Accounts<'_>, values: Range<usize>) {
         for void in &self.void {
             let [start, end] = [void.start, void.end].map(|at| at.clamp(values.start, values.end));
-            residual[start - values.start..end - values.start].fill(0.0);
+            let part = start - values.start..end - values.start;
+            accounts.residual.to_mut()[part.clone()].fill(0.0);
+            accounts.recent.to_mut()[part].fill(0);
         }
-        add_share(residual, &values_of(&self.owed)[values], self.members);
+        add_share(accounts.residual.to_mut(), &values_of(&self.owed)[values], self.members);
     }
 }
 

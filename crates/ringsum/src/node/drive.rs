@@ -15,8 +15,6 @@ use crate::net::{Link, Listen, has_ended_on};
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
-const MOST_WAIT_TO_TIDY: Duration = Duration::from_millis(50);
-
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
         while let Some(output) = state.worker.poll() {
@@ -204,7 +202,7 @@ impl Node {
                 self.note_commit(consensus);
                 self.recorder.iter().for_each(|it| it.commit(&record, state.worker.numbering()));
                 state.recent_steps.note(record, self.now());
-                self.tidy_up(state);
+                self.tidy_up();
             }
             Output::Reached(Milestone::Sent, step) => self.die_soon_at("sent", step),
             Output::Reached(Milestone::Voted, step) => {
@@ -221,22 +219,11 @@ impl Node {
     }
 
     /// Leaves what is slow about a commit to another thread, while the caller computes.
-    fn tidy_up(&self, state: &mut State) {
+    fn tidy_up(&self) {
         // To unmap a flush's gigabytes under our lock would hold up the heartbeats.
         let spent = std::mem::take(&mut *self.workspace.read().spent.lock());
         if !spent.is_empty() {
             self.runtime.spawn_blocking(move || drop(spent));
-        }
-        state.committed = self.now();
-        // A small model's codec is not worth a thread's waking.
-        if self.compute_threads > 1 {
-            // For now the cores must pass the decision on, and give the caller its sums.
-            let wait = MOST_WAIT_TO_TIDY.min(state.respite / 4);
-            self.spawn(|node| async move {
-                tokio::time::sleep(wait).await;
-                let workspace = node.workspace.clone();
-                spawn_blocking(move || _ = workspace.read().codec.force());
-            });
         }
     }
 

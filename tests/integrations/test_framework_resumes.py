@@ -100,10 +100,7 @@ def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
     assert resumed.succeeded().weights.equal(unbroken.weights)
 
 
-@pytest.mark.parametrize(
-    "epochs",
-    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no length is known")), 2],
-)
+@pytest.mark.parametrize("epochs", [1, 2])
 def test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead(epochs, tmp_path):
     more = {"habit": "saves more", "max_epochs": epochs}
     swept("lightning", tmp_path, "stream", more, ringsum={}, width=2048).succeeded()
@@ -207,7 +204,6 @@ def test_a_shuffled_epoch_ends_whole_on_fewer_workers(framework, tmp_path):
     assert sorted(sample for batch in epoch for sample in batch) == [*range(16)]
 
 
-@pytest.mark.xfail(strict=True, reason="a flush is agreed one step ahead")
 @pytest.mark.parametrize(("data", "step"), [("stream", 4), ("plain", 1)])
 def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, tmp_path):
     more = {"save_total_limit": None, "max_steps": 6 if data == "stream" else 1}

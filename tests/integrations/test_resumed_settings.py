@@ -2,7 +2,6 @@
 
 import pytest
 from framework_trials import HERE, run
-from open_bugs import is_open
 
 
 @pytest.mark.parametrize(
@@ -16,10 +15,7 @@ from open_bugs import is_open
         "accelerate_with_a_save_before_its_batch_is_used",
         "lightning_with_two_sums_in_a_batch",
         "lightning_with_scheduled_accumulation",
-        pytest.param(
-            "lightning_with_a_second_sum_in_the_last_batch_alone",
-            marks=is_open("a-gans-epoch-checkpoint-followed-no-flush"),
-        ),
+        "lightning_with_a_second_sum_in_the_last_batch_alone",
     ],
 )
 def test_a_script_ends_alike_from_each_of_its_checkpoints(case, tmp_path):

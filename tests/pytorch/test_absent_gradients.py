@@ -5,7 +5,7 @@ import pytest
 import test_averages
 import torch
 from test_averages import Given, backward
-from threaded_job import norm_of, total
+from threaded_job import total
 from torch import nn
 
 wrap = test_averages.wrap
@@ -52,18 +52,39 @@ def test_every_residual_waits_in_a_step_of_no_weight(job, wrap):
     assert np.array_equal(owed(models), before) and not models[0].ring.write_offs
 
 
-@pytest.mark.parametrize(("drop", "weight", "lost"), [(True, 1, "dropped.weight"), (False, 0, "")])
-def test_what_a_flush_delivers_and_no_gradient_can_take_is_written_off(
-    job, wrap, drop, weight, lost
-):
+@pytest.mark.parametrize(("drop", "weight", "kept"), [(True, 1, "dropped.weight"), (False, 0, "")])
+def test_a_flush_keeps_the_residuals_that_no_gradient_could_take(job, wrap, drop, weight, kept):
     models = wrap(Droppable(), 3)
     models[0].ring.request_flush(1)
     step(job, models)
-    norm = np.linalg.norm(owed(models, lost))
+    before = owed(models, kept)
     step(job, models, drop, weight=weight)
+    assert np.linalg.norm(owed(models, kept) - before) < 1e-6 * np.linalg.norm(before)
     for model in models:
-        assert norm_of(model.ring) == 0
-        assert [each.norm for each in model.ring.write_offs] == [pytest.approx(norm, rel=1e-4)]
+        assert model.last_step.flushed and model.ring.state_dict()["exact"]
+        assert (model.last_step.number, model.ring.next_step, model.ring.write_offs) == (1, 2, [])
+
+
+@pytest.mark.parametrize("way", ["flush_at", "request_flush", "flush"])
+def test_a_flush_puts_nothing_into_a_step_whose_weight_is_small(job, wrap, way):
+    def train(model):
+        norms = []
+        if way == "flush_at":
+            model.flush_at(7)
+        elif way == "request_flush":
+            model.ring.request_flush(6)
+        for number in range(8):
+            model.zero_grad()
+            model.weigh(1 if number < 6 else 1e-3)
+            model().backward()
+            if way == "flush" and number == 6:
+                model.flush()
+            norms.append(model.module.kept.weight.grad.norm())
+            assert model.ring.state_dict()["exact"] == (number == 6)
+        return norms
+
+    for norms in job.each(wrap(Droppable(), 3), train):
+        assert max(norms[6:]) < 2 * max(norms[:6])
 
 
 @pytest.mark.parametrize("zero_rows", [0, 128])

@@ -92,6 +92,11 @@ def through_a_file(state):
     return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
 
 
+def as_plain(state):
+    text, sums = (state["codec"], {}) if isinstance(state["codec"], str) else state["codec"]
+    return repr(state | {"codec": (text, {name: each.tolist() for name, each in sums.items()})})
+
+
 def bare(model):
     """A checkpoint as nanoGPT makes it."""
     parts = {"model": model.module, "optimizer": model.optimizer}
@@ -184,6 +189,25 @@ def test_a_distributed_checkpoint_resumes_at_its_step_or_is_refused(
             first_step(model)
 
 
+def test_a_distributed_checkpoint_holds_the_owed_sum(job, launch, tmp_path):
+    first = train(job, launch(2, job="first"), 3)
+    job.each(first, DataParallel.flush)
+    dcp.save({"ringsum": first[0].ringsum_state}, checkpoint_id=tmp_path / "saved", no_dist=True)
+    (model,) = launch(1)
+    dcp.load({"ringsum": model.ringsum_state}, checkpoint_id=tmp_path / "saved", no_dist=True)
+    assert owed(first).any() and owed([model]) == pytest.approx(owed(first), rel=1e-6)
+    assert not model.ring.write_offs
+
+
+def test_other_weights_get_nothing_of_the_owed_sum(job, launch):
+    (model,) = train(job, launch(1), 3)
+    model.flush()
+    model.module.load_state_dict(START.state_dict())
+    model.weigh(0)
+    loss(model).backward()
+    assert not owed([model]).any() and len(model.ring.write_offs) == 1
+
+
 @pytest.mark.parametrize("way", ["folder", "state_dict"])
 @pytest.mark.parametrize("optimizer", ["old", "new", None])
 def test_old_weights_never_resume_at_a_newer_step(job, launch, tmp_path, way, optimizer):
@@ -219,9 +243,10 @@ def test_one_workers_checkpoint_resumes_on_any_number_and_is_exact_after_a_flush
     for model in first:
         model.step = 10
         model.flush_every(7 if flush == "every" else 0)
-        assert model.flush_at(14 if flush == "at" else 13) and not model.flush_at(11)
+        assert model.flush_at(14 if flush == "at" else 13) and not model.flush_at(10)
     states = [model.ringsum_state.state_dict() for model in train(job, first, 4)]
-    assert states == [states[0]] * before and owed(first).any() == (flush is None)
+    assert len({as_plain(state) for state in states}) == 1
+    assert states[0]["exact"] == (flush is not None)
     saved = through_a_file({**bare(first[-1]), "ringsum": states[-1]})
     first[-1].ringsum_state.save(tmp_path)
 
@@ -234,6 +259,7 @@ def test_one_workers_checkpoint_resumes_on_any_number_and_is_exact_after_a_flush
             model.ringsum_state.load_state_dict(saved["ringsum"])
         elif way == "folder":
             model.ringsum_state.load(tmp_path)
+    assert owed(second) == pytest.approx(owed(first) * (flush is not None), rel=1e-6)
     train(job, second, 1)
     assert {(model.step, len(model.ring.write_offs)) for model in second} == {(15, flush is None)}
 

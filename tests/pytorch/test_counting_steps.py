@@ -26,7 +26,7 @@ def test_several_passes_are_one_turn_and_a_flush_comes_at_its_end(wrap):
     for step in model.steps(7):
         update(model), update(model)
         flushed += [step + 1] * model.last_step.flushed
-    assert flushed == [2, 3, 5, 6]  # The turn before asks at its first pass, which may be its last.
+    assert flushed == [3, 6]
 
 
 def test_a_turn_that_only_accumulates_counts(wrap):

@@ -149,7 +149,8 @@ def test_an_optimizer_loses_nothing_when_another_throws_its_part_of_a_step_away(
                 optimizer.step()
             model.zero_grad()
         assert len(model.ring.write_offs) == 1
-        return owed, own.norm()
+        held = next(v for k, v in model.ring.residuals().items() if k.endswith(":0.weight"))
+        return owed - torch.from_numpy(held), own.norm()
 
     (first, usual), (second, _) = job.each(range(2), train)
     assert (first + second).norm() < 1e-4 * usual

@@ -68,9 +68,7 @@ class Net(nn.Module):
         y = checkpoint(self.middle, y, use_reentrant=False) if case.recompute else self.middle(y)
         if not case.unused or x[0, 0] > 1:
             y = y + self.rare(y)
-        # A run's first pass is never a flush, so where all must be exact it has nothing to round.
-        is_empty = case.sends == "flushes" and where[1] == 0
-        return (self.last(y.tanh()) - x.flip(1)).square().mean() * (not is_empty)
+        return (self.last(y.tanh()) - x.flip(1)).square().mean()
 
 
 class Loop:
@@ -169,12 +167,11 @@ class Loop:
     def backward(self, step, number, factor):
         case, is_last = self.case, number + 1 == self.case.passes[step]
         is_summed = is_last or not case.no_sync
-        if self.worker and case.is_hooked and is_summed:
-            is_due = case.sends == "compressed" and step + is_last + 1 == case.resume
-            if is_due or case.sends == "flushes":
-                self.worker.ring.request_flush(self.worker.ring.next_step + 1)
         with nullcontext() if is_summed else self.no_sync():
             self.scaler.scale(self.model(self.rank, step, number) * factor).backward()
+        is_due = case.sends == "flushes" or (is_last and step + 1 == case.resume)
+        if self.worker and case.is_hooked and is_due:
+            self.worker.flush()
         if case.by_hand and step and not is_last:
             self.net.middle.weight.grad[3, self.rank] += 0.01 * self.scaler.get_scale()
 
@@ -243,18 +240,14 @@ def train(case, mesh, is_ours, resume=None):
 
 def check(case, mesh):
     stock, _ = train(case, mesh, is_ours=False)
-    # The hook can be asked for a flush only in an earlier step of the same run.
-    resume = None if case.is_hooked and case.sends == "flushes" else case.resume
-    ours, is_exact = train(case, mesh, is_ours=True, resume=resume)
+    ours, is_exact = train(case, mesh, is_ours=True, resume=case.resume)
     dist.broadcast_object_list(first := [ours["gradients"]])
     torch.testing.assert_close(ours["gradients"], first[0], rtol=0, atol=0)
-    if case.sends != "compressed":
+    if case.sends == "float32":
         torch.testing.assert_close(ours, stock, rtol=1e-4, atol=2e-6)
         return
-    is_delayed = case.resume - case.bad[1] in (1, 2)  # A flush waits for a step that commits.
-    assert is_exact or is_delayed
-    if is_exact and not (is_delayed and case.is_hooked):  # That request was the script's own.
-        torch.testing.assert_close(ours, train(case, mesh, is_ours=True)[0], rtol=0, atol=0)
+    assert is_exact
+    torch.testing.assert_close(ours, train(case, mesh, is_ours=True)[0], rtol=0, atol=0)
     assert [not each for each in ours["gradients"]] == [not each for each in stock["gradients"]]
     for got, exact in zip(ours["gradients"][0], stock["gradients"][0], strict=True):
         assert got is exact or (got - exact).norm() <= 0.8 * exact.norm()

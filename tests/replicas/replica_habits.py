@@ -245,21 +245,27 @@ def a_resumed_zero_goes_on_through_several_loops():
 
 def summed_passes_are_sent_once_and_flushed(layout):
     def script(rank):
+        torch.manual_seed(0)
         module = nn.Sequential(nn.Linear(WIDTH, 256), nn.Tanh(), nn.Linear(256, 256))
+        torch.manual_seed(rank)
+        batch, seen = torch.randn(64, WIDTH), []
+        (exact,) = torch.autograd.grad(module(batch).square().mean(), module[2].weight)
+        dist.all_reduce(exact)
+        exact /= dist.get_world_size()
         if layout == "sharded":
             fully_shard(module, mesh=DeviceMesh.from_group(replica(), "cpu"))
         optimizer = torch.optim.SGD(module.parameters(), lr=0)
         model = DataParallel(module, optimizer, replica=replica(), bits=2)
-        batch, seen = torch.randn(64, WIDTH), []
-        for step in model.steps(3):
-            model.flush_every(min(step, 1))
-            for _ in range(2 if step else 16):
+        model.flush_at(2)
+        for _ in model.steps(2):
+            for _ in range(16):
                 model(batch).square().mean().backward()
             gradient = module[2].weight.grad
             seen.append(gradient.full_tensor() if layout == "sharded" else gradient.clone())
             optimizer.step()
             optimizer.zero_grad()
-        assert (error := (seen[0] / 8 - seen[2]).norm() / seen[2].norm()) < 3 / 16, error
+        for each in seen:
+            assert (error := (each / 16 - exact).norm() / exact.norm()) < 3 / 16, error
         assert model.ringsum_state.state_dict()["exact"]
 
     assert not any(run(script))

@@ -53,7 +53,8 @@ def each_process_encodes_a_share_and_the_bits_are_those_of_one(layout):
                 model([torch.randn(shape).bfloat16().float() for shape in shapes]).backward()
                 optimizer.step()
                 optimizer.zero_grad()
-            model.save({**model.state_dict(), "sent": model.ring.bytes_sent}, name)
+            owed = model.ringsum_state.state_dict()["codec"][1]
+            model.save({**model.state_dict(), **owed, "sent": model.ring.bytes_sent}, name)
             if rank % processes:
                 assert _nanoseconds_of("ringsum-share") > 2e6
 
@@ -65,8 +66,11 @@ def each_process_encodes_a_share_and_the_bits_are_those_of_one(layout):
     few, many = train("few", 1), train("many", 4)
     assert many.pop("sent") == pytest.approx(few.pop("sent"), rel=0.02)
     assert all(each.any() for each in few.values())
-    # Each shard has a fingerprint, which moves the blocks and so their rotations. The flush at the
-    # end still delivers the same sum.
+    # Each shard has a fingerprint, which moves the blocks and so their rotations. With what is owed,
+    # the weights are still the same.
+    for saved in (few, many) if layout == "sharded" else ():
+        for at in range(len(shapes)):
+            saved[f"module.weights.{at}"] -= saved.pop(f"{at}:weights.{at}") / 2
     torch.testing.assert_close(many, few, rtol=0, atol=1e-4 if layout == "sharded" else 0)
 
 

@@ -36,7 +36,7 @@ class Accelerator(accelerate.Accelerator):
     """As Accelerate's, with three more keywords.
 
     A prepared loader also has `epochs(n)`, which resumes at its place. A prepared model also has
-    `step`, `last_step`, `flush_every`, `flush_at`, `save`, `collectives`, `ring` and `is_leader`.
+    `step`, `last_step`, `flush` and its kin, `save`, `collectives`, `ring` and `is_leader`.
 
     Args:
         ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
@@ -75,12 +75,12 @@ class Accelerator(accelerate.Accelerator):
         prepared, flushes = super().prepare_model(model, *args, **kwargs), Flushes()
         names, count, own = vars(prepared), len(self.ringsum.states), set(model.parameters())
 
-        def count_step() -> bool:
+        def count_step() -> int:
             names["step"] += 1
             for loader in self._loaders:
                 loader.note_sum(self.step % self.gradient_accumulation_steps)
             flushes.before_pass(names["ring"], names["step"])
-            return False
+            return int(names["step"])
 
         def state_for_a_copy() -> dict[str, Any]:
             """A copy, as for an average of the weights, is a plain DDP with no ring."""
@@ -94,7 +94,7 @@ class Accelerator(accelerate.Accelerator):
         # With no scaler of Accelerate's the hook is not told, and so refuses one of the script's.
         found = {} if self.scaler is None else {"scaler": self.scaler}
         found["optimizer"] = [*filter(is_its, self._given_optimizers)]
-        self.ringsum.attach(prepared, count_step, lambda: names["step"], **found)
+        self.ringsum.attach(prepared, count_step, **found)
         for state in self.ringsum.states[count:]:
             assert isinstance(state, HookState)
             usual = {*names}
@@ -164,6 +164,7 @@ class Accelerator(accelerate.Accelerator):
                 output_dir = self._numbering.next_folder(config)
             with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
                 alone.cancel()
+                self.ringsum.flush()
                 ours = self._state_dict(held)
                 config.automatic_checkpoint_naming = False  # It deletes before it has written.
                 super().save_state(draft, *args, **kwargs)

@@ -84,8 +84,8 @@ class Epochs:
     """It is Accelerate's own loader, unless the script loops over `epochs()` or reads `epoch`.
 
     Attributes:
-        flush_epochs: Makes each epoch's last step a flush, so that a checkpoint there is exact. It
-            is off since a flush is not compressed. See journal/flushes-and-absent-gradients.md.
+        flush_epochs: Flushes after each epoch's last step, for a script that saves `ringsum_state`
+            by itself. It is off since `save_state` flushes anyway. See journal/the-owed-sum.md.
     """
 
     flush_epochs = is_in_epochs = False
@@ -236,9 +236,9 @@ class Epochs:
         try:
             for batch in reading:
                 step = (record.given - 1) // GradientState().num_steps
-                if self.flush_epochs and step == self.steps_per_epoch - 2:
+                if self.flush_epochs and step == self.steps_per_epoch - 1:
                     for model in self.trained:
-                        model.flush_at(model.step + 2)
+                        model.flush_at(model.step + 1)
                 yield batch
         finally:
             training.is_open = False

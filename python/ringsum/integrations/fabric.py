@@ -60,7 +60,7 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         if not any(parameter.requires_grad for parameter in module.parameters()):
             return module
         ddp = super().setup_module(module)
-        self.ringsum.attach(ddp, lambda: False, scaler=self._scaler)
+        self.ringsum.attach(ddp, scaler=self._scaler)
         return ddp
 
     def get_module_state_dict(self, module: nn.Module) -> Any:
@@ -71,7 +71,10 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
 
     def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
         usual = super().save_checkpoint
-        ours = {KEY: self.ringsum.state_dict()} if _is_resumable(state) else {}
+        ours = {}
+        if _is_resumable(state):
+            self.ringsum.flush()
+            ours = {KEY: self.ringsum.state_dict()}
         self.save_whole(lambda draft: usual(draft, state | ours, *args, **kwargs), path)
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:

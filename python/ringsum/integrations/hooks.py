@@ -51,18 +51,12 @@ class Hooks:
         self.skips_nans = False
         """The framework itself skips a step whose gradient is not finite."""
         self.updates = Updates()
+        self._has_given_up = False
 
-    def attach(
-        self,
-        model: nn.Module,
-        saves_after_next: Callable[[], bool],
-        step: Callable[[], int] | None = None,
-        **found: Any,
-    ) -> None:
+    def attach(self, model: nn.Module, step: Callable[[], int] | None = None, **found: Any) -> None:
         """Hooks every DDP in `model`. `found` is the framework's `optimizer` and `scaler`.
 
-        As a step's sum begins, `saves_after_next` says whether a checkpoint follows the next step,
-        since workers agree on a flush one step ahead. `step` gives the framework's count of steps.
+        `step` is called as each sum begins, and gives the framework's count of steps.
         """
         if needless := sorted(self.settings.keys() & _OF_THE_WRAPPER):
             raise Unsupported(
@@ -73,7 +67,7 @@ class Hooks:
         for ddp in model.modules():
             if isinstance(ddp, DistributedDataParallel) and ddp not in _hooked:
                 self.states.append(state := kind(ddp, **found | self.next_settings()))
-                ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next, step))
+                ddp.register_comm_hook(state, self._hook(ddp.module, step))
                 _hooked.add(ddp)
         self.updates.watch(model, as_list(found.get("optimizer", ())))
 
@@ -93,23 +87,25 @@ class Hooks:
             settings[key] = later_port(address, _PORTS_OF_GROUPS + number)
         return settings
 
-    @property
-    def compresses(self) -> bool:
-        """Whether there may be residuals. Not every process of a replica has a ring to ask."""
-        return any(getattr(each.ring, "bits", 0) < 32 for each in self.states)
+    def flush(self) -> None:
+        """All call it before a save, which then holds the sum of the residuals."""
+        for each in () if self._has_given_up else self.states:
+            each.flush()
 
     def close(self) -> None:
         self.updates.remove()
+        self._has_given_up = False
         while self.states:
             self.states.pop().close()
 
     def give_up(self) -> None:
         """Ends any worker that waits for this one's gradient. If none does, all can still save."""
+        self._has_given_up = True
         for each in self.states:
             each.ring.close()
 
     def state_dict(self) -> dict[str, Any]:
-        """Small, and the same on every worker."""
+        """The same on every worker."""
         return {key: _state_of(each) for key, each in self._by_key().items()}
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
@@ -121,12 +117,7 @@ class Hooks:
         elif ours and not all(saved[key]["exact"] for key in theirs):
             logger.warning("the checkpoint followed no flush, so its residuals are written off")
 
-    def _hook(
-        self,
-        module: nn.Module,
-        saves_after_next: Callable[[], bool],
-        step: Callable[[], int] | None,
-    ) -> Any:
+    def _hook(self, module: nn.Module, step: Callable[[], int] | None) -> Any:
         summed = frozenset(each for each in module.parameters() if each.requires_grad)
 
         def refuse(refusal: BadInput) -> None:
@@ -136,8 +127,6 @@ class Hooks:
         def hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:
             if bucket.index() == 0 and step:
                 state.ring.set_model_step(step())
-            if bucket.index() == 0 and saves_after_next():
-                state.ring.request_flush(state.ring.next_step + 1)
             result = ddp_hook(state, bucket)
             if bucket.is_last():
                 self.updates.note_sum(summed)

@@ -1,6 +1,5 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
-import math
 import signal
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -43,8 +42,6 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         self._lengths = lengths
         self._choices = resume_in_epoch, tell_epoch, OtherOrders(on_other_order, "RingsumStrategy")
         self._place: Place | None = None
-        self._sums = self._most_sums = 0
-        """Of this batch so far, and of any batch. A GAN makes one for each optimizer."""
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -57,13 +54,11 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         lightning_signals.answer_between_steps(trainer)
         if trainer.state.fn == "fit":
             self.ringsum.close()  # Each fit has a new DDP.
-            self._most_sums = 0
             # Weight averaging ends with an epoch that only clips and applies the last gradient.
             self.ringsum.updates.has_backward = lambda: not trainer.fit_loop._skip_backward
             found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
             self.ringsum.attach(
                 self.model,
-                self._saves_after_next,
                 lambda: trainer.global_step,
                 optimizer=self.optimizers,
                 **found,
@@ -88,9 +83,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def on_train_batch_start(self, *_: Any, **__: Any) -> None:
         assert self._place is not None
-        self._sums = 0
-        saves_epochs = any(each.every_n_epochs for each in self._savers())
-        self._place.note_batch(needs_the_end=saves_epochs and self.ringsum.compresses)
+        self._place.note_batch()
 
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
@@ -102,6 +95,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         if isinstance(plugin := self.checkpoint_io, pl.plugins.AsyncCheckpointIO):
             plugin = plugin.checkpoint_io  # The old checkpoint is deleted as soon as we return.
         if "optimizer_states" in checkpoint:
+            self.ringsum.flush()
             checkpoint[KEY] = self.ringsum.state_dict()
             if self._place is not None and "loops" in checkpoint:
                 checkpoint[KEY] |= self._place.state_dict(checkpoint["loops"]["fit_loop"])
@@ -140,39 +134,3 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         except BaseException:
             self.ringsum.give_up()
             raise
-
-    def _saves_after_next(self) -> bool:
-        """Or may, if a metric has improved. It is asked once in each sum."""
-        self._sums += 1
-        self._most_sums = max(self._most_sums, self._sums)
-        is_manual = not self.lightning_module.automatic_optimization
-        may_sum_again = is_manual and self._sums < self._most_sums
-        return self._saves_after(1) or (may_sum_again and self._saves_after(0))
-
-    def _saves_after(self, ahead: int) -> bool:
-        """The next sum, if its step begins so many batches after this one."""
-        trainer = self.lightning_module.trainer
-        assert self._place is not None
-        loop = trainer.fit_loop.epoch_loop
-        length = min(trainer.num_training_batches, self._place.stream_length)
-        is_last = loop.batch_idx + ahead >= length
-        epoch, before = trainer.current_epoch + is_last, 0 if is_last else loop.batch_idx + ahead
-        in_step = min(trainer.accumulate_grad_batches, length - before)
-        is_by_batches = trainer.check_val_every_n_epoch is None
-        counted = loop.total_batch_idx + ahead if is_by_batches else before
-        validates = (counted + in_step) % (trainer.val_check_batch or math.inf) < in_step
-        is_occasion = (trainer.enable_validation and validates) or before + in_step == length
-        is_occasion |= trainer.global_step + 2 == trainer.max_steps
-        return any(
-            (trainer.global_step + 2) % (each._every_n_train_steps or math.inf) == 0
-            or (is_occasion and (epoch + 1) % (each.every_n_epochs or math.inf) == 0)
-            for each in self._savers()
-        )
-
-    def _savers(self) -> list[Any]:
-        """Those from whose checkpoints a fit can resume."""
-        return [
-            each
-            for each in self.lightning_module.trainer.checkpoint_callbacks
-            if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
-        ]

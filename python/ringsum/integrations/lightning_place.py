@@ -4,7 +4,6 @@ A resume sets Lightning's counts of epochs and batches to that place. Hooks, val
 schedulers' steps are left to Lightning.
 """
 
-import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -60,9 +59,6 @@ class Place:
         """An epoch that began under DDP, or under 0.2.0, ends untold."""
         self._ended: list[Followed] = []
         """For a save after the fit."""
-        self.stream_length: float = math.inf
-        """Of this epoch, once its end is in sight. Where nothing is read ahead, the last one's."""
-        self._last_length: float = math.inf
         vars(self._loop)["setup_data"] = self._make_loaders
 
     def follow(self, loader: Any) -> Any:
@@ -95,7 +91,6 @@ class Place:
             loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
         elif "marks" not in saved:
             self._first_told = epochs["started"]
-        self._last_length = saved.get("length", math.inf)
         if (self._is_wanted is False and not old) or "combined_loader" in loop["state_dict"]:
             return
         self._saved, self._loaded = saved, [*map(marks.own, saved.get("marks", ()))]
@@ -127,8 +122,7 @@ class Place:
         else:
             own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
         sizes = {"batch_sizes": [each.passes.batch_size for each in followed]}
-        epoch = {"length": self._last_length, "accumulation": accumulation}
-        return {"marks": marks.gathered(own)} | sizes | epoch
+        return {"marks": marks.gathered(own), "accumulation": accumulation} | sizes
 
     def check_save(self, loop: Mapping[str, Any]) -> None:
         """After a save, which the script itself may have asked for inside an epoch."""
@@ -151,7 +145,7 @@ class Place:
         if self._is_resuming and self._loop.epoch_progress.current.processed >= self._next_epoch:
             self._begin_a_new_epoch()
 
-    def note_batch(self, needs_the_end: bool) -> None:
+    def note_batch(self) -> None:
         """As a batch begins. Only the passes that Lightning itself reads are followed."""
         fetcher, combined = self._loop._data_fetcher, self._loop._combined_loader._iterator
         step = self._trainer.accumulate_grad_batches
@@ -164,20 +158,6 @@ class Place:
                 )
             while len(data.trained) > step + 2:
                 data.trained.popleft()
-        is_followed = len(readings) == len(combined.iterators) and not self._takes_an_iterator()
-        if fetcher.done:
-            self._last_length = self._loop.batch_idx + 1
-        if fetcher.length is None and self._is_wanted is False:
-            # Reading ahead would move a place that the script saves.
-            is_longer = self._loop.batch_idx >= self._last_length
-            self.stream_length = math.inf if is_longer else self._last_length
-        elif needs_the_end and is_followed and fetcher.length is None:
-            ended = getattr(combined, "_consumed", [False] * len(readings))
-            left = [
-                0 if x else each.look_ahead(step) for each, x in zip(readings, ended, strict=True)
-            ]
-            rest = (min if self._loop._combined_loader._mode == "min_size" else max)(left)
-            self.stream_length = fetcher.fetched + rest if rest < step else math.inf
 
     def _make_loaders(self) -> None:
         """A script may have them made at any time, by asking for the number of steps."""
@@ -252,7 +232,7 @@ class Place:
         return hasattr(data.loader.sampler, "num_replicas") and not is_limited
 
     def _begin_epoch(self) -> None:
-        epoch, self.stream_length = self._loop.epoch_progress.current.processed, math.inf
+        epoch = self._loop.epoch_progress.current.processed
         self._is_resuming &= epoch < self._next_epoch
         for data in self._followed():
             data.trained.clear()

@@ -2,11 +2,9 @@
 
 import itertools
 import logging
-import math
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -48,7 +46,6 @@ class Brain(sb.Brain):
     ) -> None:
         self.ringsum, self._lengths = Hooks(ringsum), lengths
         self._recovered: dict[str, Any] = {}
-        self._epoch_batches = math.inf
         group.start()
         super().__init__(*args, **kwargs)
         self.ringsum.skips_nans = self.skip_nonfinite_grads
@@ -94,8 +91,6 @@ class Brain(sb.Brain):
             loader = rebatched(loader, self.train_sampler, SaveableDataLoader)
             if self.checkpointer is not None:
                 self.checkpointer.add_recoverable("dataloader-TRAIN", loader)
-        with suppress(TypeError):  # A stream may have none.
-            self._epoch_batches = len(loader)
         return loader
 
     def _hooked(self, epochs: Iterable[int], loader: Any) -> Iterator[int]:
@@ -103,9 +98,7 @@ class Brain(sb.Brain):
         held = [*vars(self).values(), *(self.optimizers_dict or {}).values()]
         optimizers = [*{each: None for each in held if isinstance(each, Optimizer)}]
         found = {"optimizer": optimizers, "scaler": self.scaler}
-        self.ringsum.attach(
-            self.modules, self._saves_after_next, lambda: self.optimizer_step, **found
-        )
+        self.ringsum.attach(self.modules, lambda: self.optimizer_step, **found)
         saved, self._recovered = self._recovered, {}
         self.ringsum.load_state_dict(saved)
         # SpeechBrain's own resume goes by a count of batches too, whatever their order.
@@ -124,16 +117,6 @@ class Brain(sb.Brain):
                 load(loader, path, False)
         else:
             logger.warning("this is no SaveableDataLoader, so it reads its epoch from the start")
-
-    def _saves_after_next(self) -> bool:
-        if self.checkpointer is None:
-            return False
-        size, length = self.grad_accumulation_factor, self._epoch_batches
-        batch, period = (
-            self.step + size if self.step + size <= length else size,
-            self.ckpt_interval_steps,
-        )
-        return bool(batch + size > length or (period > 0 and -batch % period < size))
 
     def _save_ours(self, path: Path) -> None:
         if distributed.if_main_process():
@@ -169,6 +152,8 @@ class _WholeCheckpoints:
             name = next(each for each in names if not (folder / f"CKPT+{each}").exists())
         path, writer = folder / f"CKPT+{name}", saves.writer(self._hooks)
         is_alone = distributed.MAIN_PROC_ONLY or not distributed.is_distributed_initialized()
+        if not is_alone:
+            self._hooks.flush()
         filling = (
             writer.drafting(path, merge=True) if is_alone else saves.filling(self._hooks, path)
         )

@@ -1,7 +1,6 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
 import logging
-import math
 import os
 import re
 from collections.abc import Iterator, Mapping, Sequence
@@ -15,7 +14,7 @@ import transformers
 from accelerate.data_loader import SeedableRandomSampler, skip_first_batches
 from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 from transformers.trainer_pt_utils import LengthGroupedSampler
-from transformers.trainer_utils import get_last_checkpoint, has_length
+from transformers.trainer_utils import get_last_checkpoint
 
 from ringsum.core.errors import LOST
 from ringsum.integrations import group, saves
@@ -229,6 +228,7 @@ class Trainer(transformers.Trainer):
         is_pausing = self._pausing is not None and self._pausing.is_agreed
         is_extra = is_pausing and self._saved_step != state.global_step
         place = self._place.state_dict() if self._place else {}
+        self.ringsum.flush()
         with saves.filling(self.ringsum, path) as draft:
             try:
                 self._draft, chosen = draft, state.best_model_checkpoint
@@ -273,18 +273,15 @@ class _Events(transformers.TrainerCallback):
 
     def __init__(self, trainer: Trainer, folder: Any, place: Place) -> None:
         self._trainer, self._folder, self._model = trainer, folder, trainer.model_wrapped
-        self._place, self._epoch_steps = place, 0
+        self._place = place
 
-    def on_train_begin(self, args: Any, *_: Any, train_dataloader: Any, **__: Any) -> None:
+    def on_train_begin(self, *_: Any, **__: Any) -> None:
         trainer, hooks = self._trainer, self._trainer.ringsum
-        if has_length(train_dataloader):
-            self._epoch_steps = math.ceil(len(train_dataloader) / args.gradient_accumulation_steps)
         if trainer.model_wrapped is not self._model:
             hooks.close()
         found = {"optimizer": trainer.optimizer, "scaler": trainer.accelerator.scaler}
         hooks.attach(
             trainer.model_wrapped,
-            self._saves_after_next,
             lambda: trainer.state.global_step,
             **found,
         )
@@ -306,10 +303,3 @@ class _Events(transformers.TrainerCallback):
             pauses = [each for each in found if (each / _PAUSED).exists()]
             if pauses != found:
                 saves.writer(self._trainer.ringsum).remove(pauses)
-
-    def _saves_after_next(self) -> bool:
-        args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps
-        evaluations = {"steps": state.eval_steps, "epoch": epoch}.get(args.eval_strategy, 0)
-        periods = {"steps": state.save_steps, "epoch": epoch, "best": evaluations}
-        step, period = state.global_step + 2, periods.get(args.save_strategy, 0)
-        return bool(period and (step % period == 0 or step == state.max_steps))

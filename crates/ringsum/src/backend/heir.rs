@@ -158,9 +158,11 @@ impl Heir for Workspace {
         Some(bytes.into())
     }
 
-    /// An attempt that drops any of our own residual takes nothing, or it would drop that too.
+    /// An attempt that drops any of our own residual takes nothing, or it would drop that too. One
+    /// that takes a share of an owed sum may.
     fn inherit(&mut self, at: Position, gone: Parts, portions: &[Portion]) -> bool {
-        let keeps_all = self.codec.fates().iter().all(|&fate| fate == Fate::Counts);
+        let keeps_all = self.codec.fates().iter().all(|&fate| fate == Fate::Counts)
+            && self.residual.share.is_none();
         let with_void = |it: &Portion| Some((it.clone(), self.void_in(it, at.step)?));
         let taken = keeps_all.then(|| portions.iter().map(with_void).collect()).flatten();
         let (takes, portions): (_, Vec<_>) = (taken.is_some(), taken.unwrap_or_default());

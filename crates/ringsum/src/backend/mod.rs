@@ -6,6 +6,7 @@ mod discard;
 pub(crate) mod heir;
 mod keeper;
 mod outputs;
+pub(crate) mod owed;
 mod result;
 mod shares;
 #[cfg(test)]

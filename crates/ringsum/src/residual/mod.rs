@@ -26,6 +26,7 @@ use self::pieces::Piece;
 pub use self::roster::Roster;
 use self::slot::{Home, Slot, UNWRITTEN};
 use crate::backend::heir::Inheritance;
+use crate::backend::owed::Share;
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::{Level, Log};
@@ -58,6 +59,8 @@ pub struct Residual {
     pub epoch: u64,
     /// Of the latest view. It goes into the files with each version.
     pub roster: Arc<Mutex<Roster>>,
+    /// Of the owed sum, which the attempt under way adds to what it reads.
+    pub share: Option<Share>,
     log: Log,
     /// Of the attempt under way.
     pub inheritance: Option<Inheritance>,
@@ -120,7 +123,8 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual = Self { slots, current: None, epoch: 0, roster, log, inheritance: None };
+        let mut residual =
+            Self { slots, current: None, epoch: 0, roster, log, share: None, inheritance: None };
         residual.recall(codec);
         Ok(residual)
     }
@@ -224,7 +228,7 @@ impl Residual {
 
     /// That slot, if the attempt under way reads it just as it is.
     fn unchanged(&self) -> Option<&Slot> {
-        self.live(self.epoch).filter(|_| self.inheritance.is_none())
+        self.live(self.epoch).filter(|_| self.inheritance.is_none() && self.share.is_none())
     }
 
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
@@ -275,6 +279,7 @@ impl Residual {
     pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
         let mut accounts = self.intact_accounts(codec, range.clone());
         self.inheritance.iter().for_each(|it| it.apply(accounts.residual.to_mut(), range.clone()));
+        self.share.iter().for_each(|share| share.add_to(&mut accounts, range.clone()));
         accounts
     }
 

@@ -1,6 +1,6 @@
 # A leave that stalls nobody
 
-**The problem.** `leave()` asks for a flush, in which the whole ring sends about 15 steps' bytes. That is still so.
+**The problem.** `leave()` asked for a flush, in which the whole ring sends about 15 steps' bytes. [A hand-over](handing-over-a-residual.md) has since replaced it.
 
 | option | against |
 |---|---|

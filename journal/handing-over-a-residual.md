@@ -17,3 +17,52 @@
 7. **Time.** A leaver whose time runs out says so as it closes, and the next view writes the rest off aloud. One that is killed is an absentee like any other.
 
 A leaver still asks for a flush where too few would stay to take a step, since nobody could inherit.
+
+## Where the parts go
+
+A step repays a member's debt in a tile at a fixed rate, once the debt is well above the step. So debts that pile up on one member are repaid ever more slowly.
+These are the residuals' energies, in units of one step's sum, in a prototype of the codec on one tile. One worker is replaced every 35 or 6 steps, and steps differ 16-fold in size.
+Each cell has one seed, after 1,000, 4,000, 8,000 and 16,000 steps.
+
+| the leaver's tile goes | bytes | 8 workers, every 35 | 32 workers, every 35 | 32 workers, every 6 |
+|---|--:|--:|--:|--:|
+| nobody leaves | | 70, 70, 76, 66 | 74, 69, 75, 73 | 74, 69, 75, 73 |
+| to any one member | 1 | 102, 244, 390, **725** | 117, 181, 310, **491** | 180, 638, 1,410, **2,880** |
+| to the lightest member | 1 | 83, 85, 91, 86 | 114, 132, 143, 158 | 137, 177, 215, 232 |
+| half of each value to each of two | 2 | 81, 95, 96, 88 | 106, 129, 131, 153 | 147, 143, 150, 143 |
+| an equal share of each value to all | N | 86, 83, 86, 81 | 110, 116, 115, 127 | 133, 123, 129, 136 |
+| **each row to any one member** | 1 | 93, 111, 122, 122 | 110, 148, 186, 187 | 154, 299, 416, 441 |
+
+The lightest member does well, but one link and one buffer then take the whole residual, and leavers that go together must agree on who is lightest.
+We first meant to give each heir a slice of the model. For any one tile that is the second row. Dealing out the rows costs no more, and needs no agreement.
+
+**Its limit.** Dealing spreads energy and removes none, so it is bounded only while members repay it as fast as leavers bring it. On steady steps, where a worker lasts for 1,100 steps, it gave 15, 36, 39 and 43,
+against 27 at the end for equal shares. Where a worker lasts for only 190 steps it gave 612 after 2,700 moves, and **1,750 after 16,000, still growing** as the root of time. Halving gave 217 after 2,700.
+No step's error depends on it, and under PyTorch an owed round levels it. If such churn matters, send a second heir half of each value in 8 bits, and the first the rest. That would cost a quarter more bytes, and has not been tried.
+
+## Other options
+
+| option | against |
+|---|---|
+| one heir, and one commit for the whole residual | The heir needs a gradient's memory, and its link 3.8 s. [That was built once](leaving.md), and cost the others up to a step. |
+| many heirs, and one commit | All must hold their parts at once, which needs a round to agree, and a ring of two still needs a gradient's memory. |
+| the leaver chooses its heirs | Two could add the same part in one attempt, after the leaver had given up on the first. The view is one more thing that all agree on already. |
+| record what is gone in the position | It would grow with the leavers, and is in every report. The writer of a view knows it anyway. |
+| step out at once, with no round | Two that could each be spared would both go, and leave the ring short. |
+
+## What it costs
+
+MEASURED
+
+## What went wrong on the way
+
+- **The last leavers stranded one that had left a step before.** They flushed and closed before they had fetched anything. Their flush now waits for the parts, and the heirs tell the leaver themselves, since no further view may come.
+- **A leaver that had voted before it called `leave()` was not counted** by that commit, and the flush of a ring that all leave came a round late. The simulator found it.
+- **A refusal counts leavers too.** The checker had assumed that a leaver always relays a step.
+- **"Two steps" is no longer exact.** Two tests stopped stepping after the second, and their leavers waited in vain.
+
+## What is left
+
+- An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
+- A pause does not wait for a hand-over. The parts that are left are written off aloud, and that checkpoint is not exact.
+- The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

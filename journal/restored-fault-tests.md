@@ -27,11 +27,11 @@ One test had to give way. `test_a_hung_trainer_is_named_and_evicted_after_step_t
 
 ## An independent reading
 
-Someone who wrote none of these compared each with its older form. The restored and the three replaced ones are as strict, and the reasons for those that were not restored hold. Three things are still laxer:
+Someone who wrote none of these compared each with its older form. The restored and the three replaced ones are as strict, and the reasons for those that were not restored hold. Three things were still laxer, and have been made strict since:
 
-- The rule on a GAN's turns is always excused as a known issue, so it cannot fail. It should excuse only a step with a fault.
-- The lab's rule on the quorum accepts any number of steps with no member.
-- The test of signals and forks gets a second try at its floor of 50 interrupts.
+- The rule on a GAN's turns was always excused as a known issue. It now excuses only a step with a fault, until the second turn has caught up.
+- The lab's rule on the quorum accepted any number of steps with no member. It now holds them to what is documented while a member is late.
+- The test of signals and forks got a second try at its floor of 50 interrupts. It now has one run, with each fault twice.
 
 Another found that `test_a_spare_that_was_killed_leaves_the_list` now asks `ringsum hosts`, while the roster itself keeps a dead spare until someone does.
 

@@ -16,7 +16,7 @@ And leavers with no residual went without a vote, so neither knew of the other. 
 An independent check on real processes showed that they then returned `False` without staying: at 32 bits, two left within 0.2 s, and the third got `RingDead` 4 s later.
 So while a worker may return, a leaver with no residual now stays for one round, whose roll says whether all are leaving.
 
-**Left.** The job still ends if the others stay away for longer than the caller's timeout allows, or need a copy of the model. A leaver cannot give one: its script may have called `leave()` before it applied its last step, and the copy would be silently wrong.
+**Left.** Wherever this page says `False`, `leave()` now raises `RingDead`, since scripts ignored the value. The job still ends if the others stay away for longer than the caller's timeout allows, or need a copy of the model. A leaver cannot give one: its script may have called `leave()` before it applied its last step, and the copy would be silently wrong.
 
 **What the fix caused.** Of two that left 2 s apart, the first admitted nobody, since its round was under way. It now stops a slow round for that, and the trial passes. The test's staggered case passed even before.
 Two that left at once learnt of each other by one step with no member. Their heirs replayed it, and a script that divides by its sums got NaN. The roll now says whether any member is staying. If none is, the leavers withhold their votes until the stay is over, so an heir's admission voids the attempt.

@@ -48,6 +48,13 @@ def loader_for(model, kind, rank, workers):
     return Loader(model, inner, accumulation=2, lengths=lengths)
 
 
+def steps_of(loader):
+    """The release that made these checkpoints had no `steps()`, and filled each step."""
+    if hasattr(type(loader), "steps"):
+        return loader.steps()
+    return zip(*[iter(loader)] * loader.accumulation, strict=True)
+
+
 def train(kind, rank, workers, checkpoint=None, leaves_at=None, **place):
     """Returns each step's epoch, samples and checkpoint, and the epochs whose ends it ran."""
     optimizer = torch.optim.SGD((module := Model()).parameters(), lr=0.01)
@@ -59,17 +66,17 @@ def train(kind, rank, workers, checkpoint=None, leaves_at=None, **place):
         parts[key].load_state_dict(state)
     model.flush_every(3)
     for epoch in loader.epochs(EPOCHS):
-        for index, batch in enumerate(loader, 1):
+        for batches in steps_of(loader):
             if model.step == leaves_at:
                 return model.ring.close()
-            with model.no_sync() if index % loader.accumulation else nullcontext():
-                model(batch).backward()
-            if not index % loader.accumulation:
-                samples = module.counts.grad.nonzero().flatten().tolist()
-                optimizer.step()
-                optimizer.zero_grad()
-                state = copy.deepcopy({key: part.state_dict() for key, part in parts.items()})
-                steps.append((epoch, samples, state))
+            for index, batch in enumerate(batches, 1):
+                with model.no_sync() if index < len(batches) else nullcontext():
+                    model(batch).backward()
+            samples = module.counts.grad.nonzero().flatten().tolist()
+            optimizer.step()
+            optimizer.zero_grad()
+            state = copy.deepcopy({key: part.state_dict() for key, part in parts.items()})
+            steps.append((epoch, samples, state))
         ends.append(epoch)
     model.close()
     return steps, ends

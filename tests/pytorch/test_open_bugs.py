@@ -1,13 +1,10 @@
 """Bugs that are known and not fixed. Each has a file in the journal."""
 
-import itertools
-
 import pytest
 import torch
 from ringsum import Error
-from ringsum.torch import Diverged, Loader, Unsupported
+from ringsum.torch import Diverged, Unsupported
 from torch import nn
-from torch.utils.data import DataLoader
 
 
 def is_open(name, error):
@@ -48,17 +45,6 @@ def test_a_collective_can_be_repeated_after_ctrl_c(wrap):
     assert collectives.gather_objects(1) == {"w0": 1}
 
 
-@is_open("running-statistics-saw-repeats", AssertionError)
-def test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead(wrap):
-    model = wrap(nn.BatchNorm1d(1))
-    inner = DataLoader(torch.arange(16.0)[:, None], 4, drop_last=True)
-    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
-    for _ in range(2):
-        ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
-        sum(model.module(batch).sum() for batch, _ in ahead).backward()
-    assert model.module.num_batches_tracked == 4
-
-
 @is_open("an-addition-between-passes-was-not-averaged", Diverged)
 def test_one_worker_may_drop_a_gradient_between_two_passes(job, wrap):
     def run(rank):
@@ -70,17 +56,3 @@ def test_one_worker_may_drop_a_gradient_between_two_passes(job, wrap):
         return model.module.weight.grad
 
     assert torch.equal(*job.each(range(2), run))
-
-
-@is_open("a-scaler-missed-an-overflow", AssertionError)
-def test_one_optimizers_overflow_leaves_another_all_its_passes_or_none(wrap):
-    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
-    each_pass, both = optimizers = [torch.optim.SGD([p], 1) for p in module.parameters()]
-    model, before = wrap(module, optimizers, scaler=scaler), module.bias.item()
-    for value in torch.inf, 1.0:
-        scaler.scale(model(torch.tensor([value]))).backward()
-        for optimizer in (each_pass, both) if value == 1 else [each_pass]:
-            scaler.step(optimizer)
-        each_pass.zero_grad()
-        scaler.update(scaler.get_scale())
-    assert round(before - module.bias.item()) in (0, 2)

@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 import ringsum
@@ -99,15 +99,30 @@ def test_workers_that_may_run_out_are_refused_at_once_until_the_script_knows(job
     assert all("spare_batches=True" in str(error) for error in job.errors(range(2), make))
 
 
-def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(wrap):
+def test_a_flat_loop_whose_length_was_wrong_is_given_no_repeat(wrap):
     class Boasting(Stream):
         def __len__(self):
             return 24
 
     loader, seen = Loader(model := counting(wrap), Boasting(), is_whole=False, accumulation=2), []
-    with pytest.raises(Unsupported, match="spare_batches=True"):
+    with pytest.raises(Unsupported, match=r"len\(\) was wrong.*loader.steps"):
         [*steps_of(model, (seen.append(each.tolist()) or each for each in loader), 2)]
     assert len({*flat(seen)}) == len(flat(seen)) == 44
+
+
+def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(job, wrap):
+    class Boasting(Stream):
+        def __len__(self):
+            return 12
+
+    def train(rank):
+        loader = Loader(model := counting(wrap, rank, 2), Boasting(rank, 2), is_whole=False)
+        batches = iter(loader)
+        assert len([*itertools.islice(steps_of(model, batches), 11)]) == 11
+        with pytest.raises(Unsupported, match="spare_batches=True") if rank else nullcontext():
+            next(batches)
+
+    job.each(range(2), train)
 
 
 def test_a_distributed_sampler_has_said_so_itself(job, wrap):

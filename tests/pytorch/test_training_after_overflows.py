@@ -1,7 +1,10 @@
 """One overflow costs a loop with several optimizers a turn or two, and never the rest."""
 
+from contextlib import nullcontext
+
 import pytest
 import torch
+from ringsum.torch import Unsupported
 from torch import nn
 
 FACTORS = torch.inf, 1, 1, 1
@@ -39,3 +42,19 @@ def test_a_gan_that_freezes_each_network_in_turn_trains_on(wrap, overflowing):
             scaler.step(optimizer)
         scaler.update()
     assert updates[-4:] == optimizers * 2
+
+
+@pytest.mark.parametrize("has_scaler", [True, False])
+def test_passes_that_span_another_optimizers_step_are_refused_under_a_scaler(wrap, has_scaler):
+    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu", enabled=has_scaler)
+    each_pass, both = optimizers = [torch.optim.SGD([p], 1) for p in module.parameters()]
+    model, before = wrap(module, optimizers, scaler=scaler), module.bias.item()
+    for _ in range(2):
+        if model.step:
+            scaler.update()
+        each_pass.zero_grad()
+        scaler.scale(model(torch.ones(1))).backward()
+        scaler.step(each_pass)
+    with pytest.raises(Unsupported, match="another optimizer's") if has_scaler else nullcontext():
+        scaler.step(both)
+    assert round(before - module.bias.item()) == (0 if has_scaler else 2)

@@ -11,12 +11,6 @@ class Follower:
         """The first rank that has data in this step."""
         return 0
 
-    def before_forward(self) -> None:
-        """The script calls the wrapper, with gradients."""
-
-    def after_accumulating(self) -> None:
-        """At the end of a backward pass that is not summed."""
-
     def before_step(self, *, is_applied: bool) -> float:
         """This worker's weight. If it is 0, the script's own is ignored.
 

@@ -143,7 +143,7 @@ class DataParallel(nn.Module):
         self.ring = self._exchange.ring
         try:
             self._discards = Discards(self.ring, ring_names(parameters))
-            self._accumulation = Accumulation(self.ring, ring_names(parameters))
+            self._accumulation = Accumulation(self.ring, ring_names(parameters), self._scaling)
             self.progress.adopt(self._loaded_by_rank_0())
             self._attach()
         except BaseException:
@@ -403,7 +403,6 @@ class DataParallel(nn.Module):
             self._end_pass()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             self._gradient_hooks.refresh()
-            self.follower.before_forward()
             if self._replica.is_checked:
                 self._buffer_sync.note_forward()
 
@@ -477,7 +476,6 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _finish_accumulating(self) -> None:
         self._end_pass()
-        self.follower.after_accumulating()
 
     @torch.compiler.disable
     def _finish(self) -> None:

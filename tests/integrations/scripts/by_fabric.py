@@ -44,17 +44,18 @@ if options.resumes and (saved := sorted(Path("out").glob("step-*"))):
 
 first = state["step"] // 6
 for _ in training.epochs(trial.EPOCHS) if keeps_place else range(first, trial.EPOCHS):
-    for index, batch in enumerate(training):
-        with fabric.no_backward_sync(model, enabled=index % 2 == 0):
-            fabric.backward(model(**batch)["loss"] / 2)
-        if index % 2:
-            optimizer.step()
-            optimizer.zero_grad()
-            state["step"] += 1
-            trial.record("step", state["step"])
-            trial.note_step(fabric.strategy)
-            if state["step"] % trial.SAVE_STEPS == 0:
-                fabric.save(f"out/step-{state['step']:02}.ckpt", state)
+    has_steps = hasattr(type(training), "steps")
+    for batches in training.steps() if has_steps else zip(*[iter(training)] * 2, strict=False):
+        for index, batch in enumerate(batches, 1):
+            with fabric.no_backward_sync(model, enabled=index < len(batches)):
+                fabric.backward(model(**batch)["loss"] / 2)
+        optimizer.step()
+        optimizer.zero_grad()
+        state["step"] += 1
+        trial.record("step", state["step"])
+        trial.note_step(fabric.strategy)
+        if state["step"] % trial.SAVE_STEPS == 0:
+            fabric.save(f"out/step-{state['step']:02}.ckpt", state)
     with torch.no_grad():
         total = sum(model(**batch)["loss"] for batch in validation)
     trial.record("score", fabric.all_reduce(total).item())

@@ -6,17 +6,16 @@ import warnings
 
 import torch._dynamo  # noqa: F401  Imported once, so that forked workers start at once.
 
-from .judge import judge, refused_to_repeat
+from .judge import judge
 from .nemesis import FAULTS, launch
 from .plants import PLANTS
 
 PROMISES = dict(
     agreement="P65", buffers="P61", crash="P6", loss="P55", gradient="P62", hang="P43",
     mean="P53", members="P11", raised="P36", refusal="P68", result="P59", resume="P76",
-    samples="P74", small="P78", steps="P10", validation="P81", weights="P66", repeat="P72",
+    samples="P74", small="P78", steps="P10", validation="P81", weights="P66",
 )  # fmt: skip
 LIMITS = dict(
-    repeat="a step that is short of batches cannot be repeated after Ctrl-C",
     samples="X17: shards of one's own miss or repeat samples on other workers",
 )
 
@@ -61,9 +60,6 @@ def run(seed, case, folder, verdict):
     steps = case.epochs * case.samples // (max(case.sizes) * case.batch * case.accumulation)
     stops = [*sorted(rng.randint(1, steps) for _ in case.sizes[1:]), 1e9]
     launches = [launch(case, folder, number, rng, stop) for number, stop in enumerate(stops)]
-    while refused_to_repeat(launches[-1]):
-        case.sizes.append(case.sizes[-1])
-        launches.append(launch(case, folder, len(launches), rng, 1e9))
     for records in launches:
         verdict.counts["faults"] += sum(r["kind"] == "fault" for r in records)
         verdict.counts["steps"] += len({r["step"] for r in records if r["kind"] == "got"})

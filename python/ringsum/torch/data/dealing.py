@@ -54,7 +54,10 @@ class Dealer:
         _agree(collectives, self._first, loader, is_whole)
         self._start(self._first)
         self.steps_per_epoch = len(self._steps)
-        self.needs_spares = accumulation > 1 and not partition.fills_steps(self._first, self._steps)
+        self.has_short_steps = self._is_short()
+        shortest = min(map(len, self._steps)) // (self._first.workers * self._first.batch_size)
+        are_level = self._first.drop_last and frames is None and shortest > 0
+        self.needs_spares = self.has_short_steps and not are_level
 
     @property
     def epoch(self) -> int:
@@ -71,6 +74,10 @@ class Dealer:
     @property
     def is_at_top(self) -> bool:
         return not (self.position or self._deal.number)
+
+    @property
+    def is_recut(self) -> bool:
+        return not self.is_over and self._is_short()
 
     @property
     def fraction(self) -> float:
@@ -129,6 +136,9 @@ class Dealer:
                 "the loader's state was saved with other lengths=, so which samples have counted "
                 "cannot be told. Give those lengths, or call resume_at() in place of loading it"
             )
+
+    def _is_short(self) -> bool:
+        return self._deal.accumulation > 1 and not partition.fills_steps(self._deal, self._steps)
 
     def _start(self, deal: Deal, position: int = 0) -> None:
         self._steps = partition.into_steps(deal, partition.order_of(deal), self.lengths)

@@ -40,6 +40,11 @@ _SAY_IF_SPARE = (
     "gradients are ignored, but which the script's own sums would include. Add a batch to a metric "
     "only `if loader.samples:`, and then give Loader spare_batches=True"
 )
+_SAY_STEPS = (
+    "an epoch may end in a step of fewer than `accumulation` batches, which a flat loop over "
+    "batches cannot make. Write `for batches in loader.steps()`, and use no_sync() for all but the "
+    "last of each list"
+)
 _UNCLEAR = (
     "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
     "and the script's own count of epochs may resume at {0} or at {1}. Write `for epoch in "
@@ -66,7 +71,7 @@ class Loader:
     Args:
         model: A `DataParallel`, or a wrapper of one.
         loader: The DataLoader that the script has under DDP, or any other iterable of batches.
-        accumulation: How many batches the script takes for each step.
+        accumulation: How many batches a step has. Unless they fill every step, loop over `steps()`.
         lengths: Each sample's frames. A step then has samples of like length, and every worker
             about the same number of frames, so `batch_size` is only an average.
         seed: For shuffling, and the same on every worker. By default a DistributedSampler's, or 0.
@@ -80,8 +85,8 @@ class Loader:
             warned of, and `lost` counts the rest of that epoch.
 
     Attributes:
-        samples: The indices in the batch that was yielded last, or in a stream its number. Empty if
-            it is to be ignored.
+        samples: The indices in the batch or step that was yielded last, or a stream's numbers of
+            batches. Empty if it is to be ignored.
         sampler: The DataLoader's, as is `batch_sampler`. Its `state_dict()` is this loader's.
     """
 
@@ -122,7 +127,7 @@ class Loader:
         self._model, self._transform, self._seeded = wrapper, transform, seeded_part(loader)
         self._loader: Any = loader
         self._prefetcher = Prefetcher(loader, accumulation)
-        others = OtherOrders(on_other_order, "the Loader")
+        self._others = others = OtherOrders(on_other_order, "the Loader")
         self._source = _source_for(wrapper, loader, accumulation, lengths, seed, is_whole, others)
         self._takes_spares = spare_batches
         if self._source.needs_spares and not spare_batches:
@@ -224,8 +229,18 @@ class Loader:
     def __len__(self) -> int:
         return self.steps_per_epoch * self.accumulation
 
+    def steps(self) -> Iterator[list[Any]]:
+        """What is left of the current epoch, as a list of this worker's batches for each step.
+
+        A list has from 1 to `accumulation` batches. A worker that has none is given a spare one.
+        """
+        return self._rest_of_epoch(is_flat=False)
+
     def __iter__(self) -> Iterator[Any]:
         """What is left of the current epoch."""
+        return self._rest_of_epoch(is_flat=True)
+
+    def _rest_of_epoch(self, *, is_flat: bool) -> Iterator[Any]:
         source, tally, progress = self._source, self._tally, self._model.progress
         progress.end_dry_runs()
         if self._empty_pass:
@@ -237,13 +252,13 @@ class Loader:
             if is_back:
                 self._next_epoch()
             else:
-                yield from self._look_ahead(end)
+                yield from self._look_ahead(end, is_flat)
             return
         if source.is_over:
             self._next_epoch()
         is_part, was_in_epochs = not source.is_at_top, self._in_epochs
         try:
-            yield from self._batches()
+            yield from self._batches(is_flat)
         except GeneratorExit:
             self._is_left = source.is_over and self._in_epochs == was_in_epochs
             if not progress.in_loop:
@@ -294,29 +309,63 @@ class Loader:
             self._tally.steps = steps
         self._loads += 1
 
-    def _batches(self) -> Iterator[Any]:
+    def _batches(self, is_flat: bool) -> Iterator[Any]:
         source, prefetcher, tally = self._source, self._prefetcher, self._tally
         # A new loop begins a new pass of the sampler, as under DDP. An iterator has only one.
         if source.is_at_top and not isinstance(self._loader, Iterator):
             prefetcher.close()
         epoch, loads, self._ended_order = source.epoch, self._loads, None
         while not source.is_over and (source.epoch == epoch or self._loads != loads):
-            if not prefetcher.is_open:
-                prefetcher.open(source.turns())
+            if not (prefetcher.is_open and prefetcher.fills == is_flat):
+                prefetcher.open(source.turns(), fills=is_flat)
+                tally.check_loop = self._check_flat_loop if is_flat else lambda: None
             epoch, loads, steps = source.epoch, self._loads, tally.steps
             if self.flush_epochs and source.steps_left == 2:
                 self._model.flush_at(self._model.step + 2)
-            for index in range(self.accumulation):
-                batch = prefetcher.batch(index)
-                self.samples = [*tally.give(prefetcher.turn(), index)]
-                is_unforeseen = isinstance(source, OwnBatches) and not source.is_recut
-                if is_unforeseen and not (self.samples or self._takes_spares):
-                    raise Unsupported(f"the loader's len() was wrong, and {_SAY_IF_SPARE}")
-                yield batch if self._transform is None else self._transform(batch)
+            for item in self._one_by_one() if is_flat else [self._as_a_list()]:
+                yield item
                 if (source.epoch, self._loads, tally.steps) != (epoch, loads, steps):
                     break
             else:
                 raise tally.out_of_step(f"made no step after {self.accumulation}")
+
+    def _one_by_one(self) -> Iterator[Any]:
+        for index in range(self.accumulation):
+            batch, turn = self._batch(index), self._prefetcher.turn()
+            if 0 < len(turn.own) < self.accumulation and not self._is_foreseen():
+                raise Unsupported(f"the loader's len() was wrong, so {_SAY_STEPS}")
+            self._tally.give(turn, index + 1)
+            self.samples = [*turn.samples[index % len(turn.own)]] if turn.own else []
+            yield batch
+
+    def _as_a_list(self) -> list[Any]:
+        turn = self._prefetcher.turn()
+        batches = [*map(self._batch, range(len(turn.own) or 1))]
+        self._tally.give(turn, self.accumulation)
+        self.samples = [sample for batch in turn.samples for sample in batch]
+        return batches
+
+    def _batch(self, index: int) -> Any:
+        batch = self._prefetcher.batch(index)
+        is_unforeseen = isinstance(self._source, OwnBatches) and not self._source.is_recut
+        if is_unforeseen and not (self._prefetcher.turn().own or self._takes_spares):
+            raise Unsupported(f"the loader's len() was wrong, and {_SAY_IF_SPARE}")
+        return batch if self._transform is None else self._transform(batch)
+
+    def _is_foreseen(self) -> bool:
+        return self._source.has_short_steps or self._source.is_recut
+
+    def _check_flat_loop(self) -> None:
+        """At its first step, since a script that loops over `steps()` may still look at a batch."""
+        if self._source.has_short_steps:
+            raise Unsupported(_SAY_STEPS)
+        if self.accumulation > 1 and self._source.is_recut:
+            self._others.meet(
+                "this epoch has resumed with other workers or batches, and a flat loop over "
+                "batches can fill its last step only with repeats",
+                "Write `for batches in loader.steps()`",
+            )
+        self._tally.check_loop = lambda: None
 
     def _is_back(self, end: Mapping[str, Any]) -> bool | None:
         """Whether the script is in the epoch that has ended, or the next. None if it won't say."""
@@ -338,13 +387,13 @@ class Loader:
         if self._model.progress.passes is None:
             raise Unsupported(_ENDED_EMPTY)
 
-    def _look_ahead(self, end: Mapping[str, Any]) -> Iterator[Any]:
+    def _look_ahead(self, end: Mapping[str, Any], is_flat: bool) -> Iterator[Any]:
         """Gives the next epoch's batches to look at, and not to train on."""
         loads, refusal = self._loads, _UNCLEAR.format(self.epoch, self.epoch + 1)
         self._next_epoch()
         self._tally.refusal = refusal
         try:
-            yield from self._batches()
+            yield from self._batches(is_flat)
         finally:
             if self._loads == loads:
                 self.load_state_dict(end)

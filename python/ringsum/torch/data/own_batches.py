@@ -36,7 +36,7 @@ class OwnBatches:
     first_busy: int
     """The first rank that has a batch for the next step."""
     is_recut: bool
-    """This epoch has resumed with other workers or batches, and so repeats samples as DDP would."""
+    """This epoch has resumed with other workers or batches, and so may end in a short step."""
     _done: int
     _order: int | None
     """What the sampler's `set_epoch` was given for this epoch."""
@@ -88,6 +88,7 @@ class OwnBatches:
         self.steps_per_epoch = self._total and -(-self._total // self._stride)
         is_even = self._total and len({*lengths}) == 1 and not self._total % self._stride
         self.needs_spares = self._stride > 1 and not is_even
+        self.has_short_steps = accumulation > 1 and not is_even
         self.epoch = self.lost = 0
         self._start(0)
         self._counted_to: int | None = None

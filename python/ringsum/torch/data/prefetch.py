@@ -30,7 +30,13 @@ def loading_settings(loader: Any) -> dict[str, Any]:
 
 
 class Prefetcher:
-    """Gives `accumulation` batches for each turn. If it has too few, repeats come first."""
+    """Gives a turn's own batches, or else its spare one.
+
+    Attributes:
+        fills: Gives `accumulation` batches for every turn, with repeats, as a flat loop needs.
+    """
+
+    fills = False
 
     def __init__(self, loader: Any, accumulation: int) -> None:
         self._source, self._count, self._feed = loader, accumulation, _Feed()
@@ -52,8 +58,9 @@ class Prefetcher:
     def is_open(self) -> bool:
         return self._turns is not None
 
-    def open(self, turns: Iterator[Turn]) -> None:
+    def open(self, turns: Iterator[Turn], *, fills: bool) -> None:
         self.close()
+        self.fills = fills
         self._turns: Iterator[Turn] | None = turns
         self._load_from(0)
 
@@ -71,13 +78,14 @@ class Prefetcher:
         return self._turn
 
     def end_turn(self) -> None:
-        self._turn, self._next = None, 0 if self._next == self._count else None
+        is_used_up = self._turn and self._next == len(self._listed(self._turn))
+        self._turn, self._next = None, 0 if is_used_up else None
 
     def batch(self, index: int) -> Any:
         turn = self.turn()
         if self._loader is None:
-            batch = self._filled(turn)[index]
-            return copy.deepcopy(batch) if index < self._count - len(turn.own) else batch
+            batch = self._listed(turn)[index]
+            return copy.deepcopy(batch) if len(turn.own) < self._count else batch
         if index != self._next:
             self._load_from(index)
         self._next = None  # After an exception, it starts again.
@@ -85,9 +93,9 @@ class Prefetcher:
         self._next = index + 1
         return batch
 
-    def _filled(self, turn: Turn) -> list[Any]:
+    def _listed(self, turn: Turn) -> list[Any]:
         own = turn.own or [turn.spare]
-        return [own[at % len(own)] for at in range(len(own) - self._count, len(own))]
+        return [own[at % len(own)] for at in range(self._count if self.fills else len(own))]
 
     def _load_from(self, index: int) -> None:
         assert self._turns is not None
@@ -98,7 +106,7 @@ class Prefetcher:
                 setattr(self._loader, key, now)
         self._turns, ahead = tee(self._turns)
         turns = chain([self._turn] if self._turn else [], ahead)
-        self._feed.batches = islice(chain.from_iterable(map(self._filled, turns)), index, None)
+        self._feed.batches = islice(chain.from_iterable(map(self._listed, turns)), index, None)
         self._loaded = iter(())  # Ends the loader's processes before it starts new ones.
         self._loaded, self._next = iter(self._loader), index
 

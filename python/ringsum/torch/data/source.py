@@ -27,6 +27,8 @@ class Source(Protocol):
     lost: int
     needs_spares: bool
     """Some step may lack batches that `DistributedSampler` would not have padded it with."""
+    has_short_steps: bool
+    """In some step of each epoch, a worker may have a few batches but not `accumulation`."""
 
     @property
     def epoch(self) -> int: ...
@@ -37,6 +39,10 @@ class Source(Protocol):
     @property
     def is_at_top(self) -> bool:
         """Whether it has had none."""
+
+    @property
+    def is_recut(self) -> bool:
+        """Whether this epoch may end in such a step because it has resumed at another size."""
 
     @property
     def steps_per_epoch(self) -> int | None: ...

@@ -17,10 +17,13 @@ ringsum calls no hook, evaluation or scheduler of a framework. It keeps the plac
 
 | way | why not, or why |
 |---|---|
-| Compare digests at the resume only | An unattended job ends at its first fault. It stays as the last check, and is the only one for streams. |
+| Compare digests at the resume only | An unattended job ends at its first fault. It stays as the last check. |
 | Draw the real sampler twice at the start | It uses up a loaded place, and cannot be done inside a pass, where Accelerate first learns of a save. |
 | Draw it in a forked child | It has no side effects, but forks a process that has the ring's threads and OpenMP's. |
 | Draw 16 batches twice from a deep copy | Chosen. A sampler that cannot be copied is left to the resume's check. One that uses up a list made by `set_epoch` is refused wrongly, and must say `"go on"`. |
+
+**Streams** were first left to the resume's check. But they are compared by their batches' values, and random augmentation is ordinary in speech, so such a job would have ended at its first fault.
+Reading a stream twice at the start would abandon its generator, which has cut a streaming cache short before. Judging by labels alone would be one more guess. So a run that saves inside a stream's epochs must give `on_other_order=`.
 
 **Lightning's `resume_in_epoch`.** Requiring it of every fit that saves inside an epoch would be simplest. But a loader whose samplers are all PyTorch's has no place that a script could keep, so only one meaning exists, and nothing is asked.
 `tell_epoch=True` implies it, so that a recipe with its own batch sampler needs one new argument.

@@ -147,11 +147,25 @@ BY_STEPS = {
 
 @pytest.mark.parametrize("data", ["unrepeatable", "module's generator"])
 @pytest.mark.parametrize("framework", BY_STEPS)
-def test_an_order_that_cannot_be_drawn_again_is_refused_before_any_save(framework, data, tmp_path):
+def test_an_order_that_cannot_be_drawn_again_is_refused_in_the_first_run(framework, data, tmp_path):
     choices = {"resume_in_epoch": True} if framework == "lightning" else {}
     job = swept(framework, tmp_path, data, BY_STEPS[framework], choices=choices)
     assert all(job.codes[0]) and "depends on something that no checkpoint has" in job.log
-    assert len(batches(job)) == 2 * (framework == "accelerate") and not job.files
+    # Accelerate learns of a save only when it comes, and makes it first.
+    assert (len(batches(job)), bool(job.files)) == (
+        (2, True) if framework == "accelerate" else (0, False)
+    )
+
+
+@pytest.mark.parametrize("framework", BY_STEPS)
+def test_a_run_that_saves_inside_a_streams_epochs_must_say_if_its_values_repeat(
+    framework, tmp_path
+):
+    job = swept(
+        framework, tmp_path, "stream", BY_STEPS[framework], choices={"on_other_order": None}
+    )
+    assert all(job.codes[0]) and "random augmentation" in job.log
+    assert len(batches(job)) == 2 * (framework == "accelerate")
 
 
 @pytest.mark.parametrize("framework", BY_STEPS)

@@ -37,6 +37,7 @@ class Stream(Batches, IterableDataset):
 def loader_of(model, kind, rank=0, workers=1, **settings):
     if kind == "stream":
         inner = DataLoader(source := Stream(rank, workers), batch_size=None)
+        settings.setdefault("on_other_order", "refuse")
     else:
         source = Batches() if kind == "whole" else Batches(rank, workers)
         inner = DataLoader(range(46), batch_sampler=source)
@@ -104,7 +105,16 @@ def test_a_flat_loop_whose_length_was_wrong_is_given_no_repeat(wrap):
         def __len__(self):
             return 24
 
-    loader, seen = Loader(model := counting(wrap), Boasting(), is_whole=False, accumulation=2), []
+    loader, seen = (
+        Loader(
+            model := counting(wrap),
+            Boasting(),
+            is_whole=False,
+            accumulation=2,
+            on_other_order="refuse",
+        ),
+        [],
+    )
     with pytest.raises(Unsupported, match=r"len\(\) was wrong.*loader.steps"):
         [*steps_of(model, (seen.append(each.tolist()) or each for each in loader), 2)]
     assert len({*flat(seen)}) == len(flat(seen)) == 44
@@ -116,7 +126,12 @@ def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(job, w
             return 12
 
     def train(rank):
-        loader = Loader(model := counting(wrap, rank, 2), Boasting(rank, 2), is_whole=False)
+        loader = Loader(
+            model := counting(wrap, rank, 2),
+            Boasting(rank, 2),
+            is_whole=False,
+            on_other_order="refuse",
+        )
         batches = iter(loader)
         assert len([*itertools.islice(steps_of(model, batches), 11)]) == 11
         with pytest.raises(Unsupported, match="spare_batches=True") if rank else nullcontext():
@@ -179,13 +194,15 @@ def test_a_resume_in_another_order_is_refused_before_any_step(wrap, kind):
         next(iter(loader))
 
 
-def test_an_order_that_no_resume_could_have_is_refused_at_the_first_save_inside_an_epoch(wrap):
+def test_an_order_that_no_resume_could_have_is_refused_before_the_first_batch(wrap):
     inner = DataLoader(range(46), 2, sampler=SubsetRandomSampler(range(46)))
-    loader = Loader(model := counting(wrap), inner, is_whole=False)
-    assert flat(steps_of(model, loader)) == [*range(46)] and saved(loader)
-    next(steps_of(model, loader))
     with pytest.raises(Unsupported, match="each pass over the sampler has another order"):
-        saved(loader)
+        next(iter(Loader(counting(wrap), inner, is_whole=False)))
+
+
+def test_a_stream_must_say_what_a_resume_does_if_its_values_differ(wrap):
+    with pytest.raises(Unsupported, match="random augmentation"):
+        loader_of(counting(wrap), "stream", on_other_order=None)
 
 
 def test_a_misspelt_choice_for_another_order_is_refused(wrap):

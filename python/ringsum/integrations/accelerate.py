@@ -49,7 +49,7 @@ class Accelerator(accelerate.Accelerator):
         *args: Any,
         ringsum: Mapping[str, Any] | None = None,
         lengths: Sequence[float] | None = None,
-        on_other_order: OnOtherOrder = "refuse",
+        on_other_order: OnOtherOrder = None,
         **kwargs: Any,
     ) -> None:
         self.ringsum, self._lengths = Hooks(ringsum), lengths
@@ -153,7 +153,7 @@ class Accelerator(accelerate.Accelerator):
         Args:
             held: In a loop over batches that reads ahead, how many it has taken and not yet used.
         """
-        epochs.check_save(self._loaders, held)
+        inside = epochs.check_save(self._loaders, held)
         config = self.project_configuration
         is_automatic = config.automatic_checkpoint_naming
         alone = threading.Timer(_ALONE_SECONDS, logger.warning, (_ALONE, self.process_index))
@@ -173,6 +173,8 @@ class Accelerator(accelerate.Accelerator):
             config.automatic_checkpoint_naming = is_automatic
         if is_automatic and config.total_limit and self.is_main_process:
             saves.writer(self.ringsum).remove(self._numbering.surplus(config))
+        for passes in inside:  # After the save, which the script may have made on a signal.
+            passes.check_order()
         return Path(output_dir)
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> None:

@@ -30,7 +30,8 @@ _SECOND_PASS = (
 )
 _SAME_STAGE = (
     "this is a second loop over loader.epochs(), and a resume could not tell it from the first. "
-    'Give this one a name of its own, as in loader.epochs(n, stage="fine-tuning")'
+    'Give this one a name of its own, as in loader.epochs(n, stage="fine-tuning"), and '
+    "leave the first as it is. Nothing is lost: the checkpoints so far resume after that edit"
 )
 _OTHER_STAGE = (
     "the checkpoint is from inside the stage {!r} of loader.epochs(), and the script has come to "
@@ -337,11 +338,12 @@ def passes_of(loader: Any, others: OtherOrders) -> Passes:
     return Passes(plain, others, _workers() if is_joined else 1)
 
 
-def check_save(loaders: Sequence[Epochs], held: int | None) -> None:
-    """Refuses a save from which a resume would not be exact, before anything is written."""
+def check_save(loaders: Sequence[Epochs], held: int | None) -> list[Passes]:
+    """Refuses a save whose place would be wrong. Returns the passes that the save falls inside."""
     if held is not None and held < 0:
         raise ValueError(f"held is {held}, and must not be negative")
     begun = [(each, each._training) for each in loaders if each._training and not each._loaded]
+    inside = []
     has_run_out = any(training.record.is_over and each.is_in_epochs for each, training in begun)
     for loader, training in begun:
         is_over = training.record.is_over
@@ -351,13 +353,14 @@ def check_save(loaders: Sequence[Epochs], held: int | None) -> None:
             continue
         if held is None and loader._reads_ahead:
             raise Unsupported(_READS_AHEAD)
-        loader.passes.check_order()
+        inside.append(loader.passes)
     for index, loader in enumerate(loaders if begun else ()):
         if any(sums < loader._sums for sums in loader._unfollowed):
             loader.passes.others.meet(
                 f"prepared loader {index} is read in training outside its epochs()",
                 "Write: for epoch, _ in zip(first.epochs(n), second.epochs(n))",
             )
+    return inside
 
 
 def state_dict(

@@ -36,7 +36,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         lengths: Sequence[float] | None = None,
         resume_in_epoch: bool | None = None,
         tell_epoch: bool | None = None,
-        on_other_order: OnOtherOrder = "refuse",
+        on_other_order: OnOtherOrder = None,
         **settings: Any,
     ) -> None:
         super().__init__(**settings)

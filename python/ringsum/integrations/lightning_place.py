@@ -29,7 +29,8 @@ _NOT_ON_2_4 = (
 _SAY_WHO_RESUMES = (
     "this fit has checkpoints from inside an epoch, and a sampler or stream of the script's own. "
     "Give RingsumStrategy resume_in_epoch=True to have ringsum leave out the batches that such a "
-    "checkpoint has had, or resume_in_epoch=False if the script saves and loads that place itself"
+    "checkpoint has had, or resume_in_epoch=False if the script saves and loads that place itself. "
+    "For a stream, give on_other_order= in place of True"
 )
 
 
@@ -211,7 +212,8 @@ class Place:
             return
         if _IS_2_4:
             raise Unsupported(_NOT_ON_2_4)
-        if not (self._is_wanted or self._tell_epoch or passes.has_stock_order):
+        is_asked_for = self._is_wanted or self._tell_epoch or self._others.is_chosen
+        if not (is_asked_for or passes.has_stock_order):
             raise Unsupported(_SAY_WHO_RESUMES)
         passes.check_order()
 

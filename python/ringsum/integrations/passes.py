@@ -82,6 +82,8 @@ class Passes:
 
         It tries a copy of the sampler. A stream is not tried, since that would read its data.
         """
+        if is_stream(self.loader):
+            self.others.check_stream(self.loader)
         if self._is_checked or self.others.goes_on or self.has_stock_order or not self.is_indexed:
             return
         orders, dataset = [], self.loader.dataset

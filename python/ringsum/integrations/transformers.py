@@ -71,7 +71,7 @@ class Trainer(transformers.Trainer):
         ringsum: Mapping[str, Any] | None = None,
         lengths: Sequence[float] | None = None,
         tell_epoch: bool | None = None,
-        on_other_order: OnOtherOrder = "refuse",
+        on_other_order: OnOtherOrder = None,
         **kwargs: Any,
     ) -> None:
         self.ringsum, self._lengths = Hooks(ringsum), lengths

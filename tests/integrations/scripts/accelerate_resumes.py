@@ -19,7 +19,7 @@ def one_loop(loader, other, model):
 def two_stages(loader, other, model, totals=(1, 2)):
     for stage, total in enumerate(totals):
         yield from (
-            batch + 100 * stage for _ in loader.epochs(total, f"{stage}") for batch in loader
+            batch + 100 * stage for _ in loader.epochs(total, "later" * stage) for batch in loader
         )
 
 

@@ -73,6 +73,7 @@ def with_transformers(
     }
     arguments = transformers.TrainingArguments(".", disable_tqdm=True, **options)
     kind = Trainer if mixin is object else type("Own", (mixin, Trainer), {})
+    kind = partial(kind, on_other_order="refuse") if is_ours and stream else kind
     model = transformers.GPT2LMHeadModel(config)
     if is_bart:
         sizes |= {"d_model": 16, "decoder_layers": 1, "decoder_ffn_dim": 8, "dropout": 0.0}

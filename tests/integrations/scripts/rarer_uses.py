@@ -353,7 +353,7 @@ def lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended():
         runs.append([])
         saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
         uneven = torch.utils.data.DataLoader(swept.Stream(slice(trial.rank(), 9, 2)), 2)
-        new_trainer({"tell_epoch": True}, callbacks=saver).fit(
+        new_trainer({"tell_epoch": True, "on_other_order": "refuse"}, callbacks=saver).fit(
             Mixing(), [swept.loader(), uneven], ckpt_path=checkpoint
         )
     assert len(runs[0]) == 4 and runs[1] == runs[0][2:]

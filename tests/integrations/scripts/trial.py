@@ -186,6 +186,8 @@ class Lazy(Sampler):
 _shuffler = random.Random(1)
 random.seed(0)
 LENGTHS = [1 + index % 7 + 30 * (index % 11 == 0) for index in range(SAMPLES)]
+if "stream" in options.data:
+    options.choices.setdefault("on_other_order", "refuse")
 lengths = {"lengths": LENGTHS} if options.lengths else {}
 keywords = {} if options.stock else {"ringsum": options.ringsum, **lengths, **options.choices}
 

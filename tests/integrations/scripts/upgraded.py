@@ -11,6 +11,8 @@ from trial import options
 is_resuming = os.path.exists("out")
 # The upgrade step of a script whose stream or sampler is its own.
 TELLING = {"tell_epoch": True} if is_resuming and options.data in ("stream", "lhotse") else {}
+if not is_resuming:
+    trial.keywords.pop("on_other_order", None)
 if is_resuming and options.data == "module's generator":
     trial.keywords["on_other_order"] = "go on"
 
@@ -78,7 +80,12 @@ def lightning():
     saving = {} if stops else {"every_n_train_steps": 6}
     for steps in (6, -1) if stops and not is_resuming else (-1,):
         trainer = pl.Trainer(
-            strategy=RingsumStrategy(**options.ringsum, **options.more, **TELLING),
+            strategy=RingsumStrategy(
+                **options.ringsum,
+                **options.more,
+                **TELLING,
+                **options.choices if is_resuming else {},
+            ),
             max_epochs=3,
             max_steps=steps,
             callbacks=pl.pytorch.callbacks.ModelCheckpoint(

@@ -15,6 +15,7 @@ from ringsum.torch.data.own_batches import OwnBatches
 from ringsum.torch.data.prefetch import Prefetcher
 from ringsum.torch.data.samplers import (
     SamplerView,
+    is_stream,
     mark_epoch_unset,
     order_of,
     seeded_part,
@@ -82,7 +83,7 @@ class Loader:
         spare_batches: The script's own sums leave out a batch that has no `samples`. It must say so
             unless the lengths show that every worker's batches fill every step.
         on_other_order: With "go on", a resume that cannot have its epoch's order again is only
-            warned of, and `lost` counts the rest of that epoch.
+            warned of, and `lost` counts the rest of that epoch. A stream needs that or "refuse".
 
     Attributes:
         samples: The indices in the batch or step that was yielded last, or a stream's numbers of
@@ -109,7 +110,7 @@ class Loader:
         flush_epochs: bool = False,
         is_whole: bool | None = None,
         spare_batches: bool = False,
-        on_other_order: OnOtherOrder = "refuse",
+        on_other_order: OnOtherOrder = None,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
@@ -132,6 +133,8 @@ class Loader:
         self._takes_spares = spare_batches
         if self._source.needs_spares and not spare_batches:
             raise Unsupported(_SAY_IF_SPARE)
+        if is_stream(loader):
+            others.check_stream(loader)
         if flush_epochs and not self.has_length:
             raise Unsupported("flush_epochs needs a sampler or stream with a len()")
         self._tally = Tally(wrapper, self._source, self._prefetcher, accumulation)

@@ -58,8 +58,6 @@ class OwnBatches:
         others: OtherOrders,
     ) -> None:
         self._others = others
-        self._first_mark: bytes | None = None
-        """Of the first batch of the sampler's present pass."""
         self._is_checked = others.goes_on
         self._loader, self._accumulation, self._is_whole = loader, accumulation, is_whole
         self._rank, self._workers = collectives.rank, collectives.size
@@ -156,8 +154,6 @@ class OwnBatches:
     def state_dict(self) -> dict[str, Any]:
         if self._unlike:
             return {**self._unlike}
-        if self._done and not self.is_over:
-            self._check_order()
         return {
             "is_whole": self._is_whole,
             "workers": self._workers,
@@ -202,20 +198,20 @@ class OwnBatches:
         self.first_busy, self._order, self._marks, self._owed = 0, None, [], None
         self._dealt_for, self._unlike = self._workers, None
 
-    def _check_order(self) -> None:
-        """At the first save inside an epoch, a copy of the sampler begins that epoch again.
+    def _check_order(self, first: Any) -> None:
+        """In a launch's first pass, a copy of the sampler must begin with the same batch.
 
         A stream is not tried, since that would read its data.
         """
-        if self._is_checked or self.sampler is None or self._first_mark is None:
+        if self._is_checked or self.sampler is None or self._dealt_for != self._workers:
             return
-        mark, dataset = self._first_mark, self._loader.dataset
+        mark, dataset = self._mark(first), self._loader.dataset
         with fixed_random_numbers(), suppress(Exception):  # It has never promised to bear a copy.
             sampler, seeded = copy.deepcopy((self.sampler, self.seeded), {id(dataset): dataset})
             if self._order is not None and order_of(seeded) != self._order:
                 set_order(seeded, self._order)
             mark = self._mark(next(iter(sampler)))
-        if mark != self._first_mark:
+        if mark != self._mark(first):
             cause = f"on rank {self._rank}, each pass over the sampler has another order"
             self._others.meet(cause, _REMEDY)
         self._is_checked = True
@@ -276,7 +272,7 @@ class OwnBatches:
         if not (ahead := [*islice(batches, 1)]):
             raise Unsupported(f"rank {self._rank} has no batch in epoch {self.epoch}")
         first = copy.deepcopy(ahead[0])
-        self._first_mark = self._mark(first) if self._dealt_for == self._workers else None
+        self._check_order(first)
         batches, last = self._uncounted(chain(ahead, batches)), []
         for batch in islice(batches, start):
             last = [batch]

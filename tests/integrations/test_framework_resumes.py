@@ -2,7 +2,6 @@
 
 import json
 import tarfile
-from importlib import metadata
 
 import pytest
 import torch
@@ -66,10 +65,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],
 )
-def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path, request):
-    if case.endswith("a_resumes_first_batch") and metadata.version("lightning").startswith("2.4."):
-        reason = "this release has set its count of epochs back by on_train_start"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
     run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
 
 

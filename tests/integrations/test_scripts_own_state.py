@@ -107,5 +107,5 @@ def test_accelerate_refuses_a_loop_that_it_could_not_resume_in_the_first_run(cas
 @pytest.mark.skipif(not HAS_LIGHTNING_2_4, reason="make oldest-frameworks runs it")
 @pytest.mark.parametrize("strategy", [{}, {"resume_in_epoch": True}])
 def test_lightning_2_4_refuses_to_keep_a_place_inside_an_epoch(strategy, tmp_path):
-    job = run("lightning", tmp_path, more={"strategy": {"resume_in_epoch": None} | strategy})
+    job = run("lightning", tmp_path, more={"strategy": strategy}, is_refused=True)
     assert all(job.codes[0]) and "resume_in_epoch=False" in job.log and not job.recorded("samples")

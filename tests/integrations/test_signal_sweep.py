@@ -7,7 +7,6 @@ import os
 import random
 
 import pytest
-from framework_trials import HAS_LIGHTNING_2_4
 from sweeping import assert_ends_alike, swept
 
 TERM, KILL = "SIGTERM", "SIGKILL"
@@ -66,8 +65,6 @@ def every_step(case):
 @pytest.mark.parametrize("case", CASES, ids=name_of)
 def test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp(case, tmp_path):
     framework, data, more, listed = case
-    if framework == "lightning" and HAS_LIGHTNING_2_4:
-        pytest.skip("ringsum keeps no place inside an epoch on this release")
     stock = swept(framework, tmp_path / "stock", data, more, stock=True).succeeded()
     last = stock.recorded("batch")[0][-1][0]
     for stops in every_step(case) if "FRAMEWORK_SWEEP" in os.environ else [listed]:

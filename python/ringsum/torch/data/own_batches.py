@@ -36,7 +36,7 @@ class OwnBatches:
     first_busy: int
     """The first rank that has a batch for the next step."""
     is_recut: bool
-    """This epoch has resumed with other workers or batches, and so repeats samples as DDP would."""
+    """This epoch has resumed with other workers or batches, and so may end in a short step."""
     _done: int
     _order: int | None
     """What the sampler's `set_epoch` was given for this epoch."""
@@ -58,8 +58,6 @@ class OwnBatches:
         others: OtherOrders,
     ) -> None:
         self._others = others
-        self._first_mark: bytes | None = None
-        """Of the first batch of the sampler's present pass."""
         self._is_checked = others.goes_on
         self._loader, self._accumulation, self._is_whole = loader, accumulation, is_whole
         self._rank, self._workers = collectives.rank, collectives.size
@@ -88,6 +86,7 @@ class OwnBatches:
         self.steps_per_epoch = self._total and -(-self._total // self._stride)
         is_even = self._total and len({*lengths}) == 1 and not self._total % self._stride
         self.needs_spares = self._stride > 1 and not is_even
+        self.has_short_steps = accumulation > 1 and not is_even
         self.epoch = self.lost = 0
         self._start(0)
         self._counted_to: int | None = None
@@ -155,8 +154,6 @@ class OwnBatches:
     def state_dict(self) -> dict[str, Any]:
         if self._unlike:
             return {**self._unlike}
-        if self._done and not self.is_over:
-            self._check_order()
         return {
             "is_whole": self._is_whole,
             "workers": self._workers,
@@ -201,20 +198,20 @@ class OwnBatches:
         self.first_busy, self._order, self._marks, self._owed = 0, None, [], None
         self._dealt_for, self._unlike = self._workers, None
 
-    def _check_order(self) -> None:
-        """At the first save inside an epoch, a copy of the sampler begins that epoch again.
+    def _check_order(self, first: Any) -> None:
+        """In a launch's first pass, a copy of the sampler must begin with the same batch.
 
         A stream is not tried, since that would read its data.
         """
-        if self._is_checked or self.sampler is None or self._first_mark is None:
+        if self._is_checked or self.sampler is None or self._dealt_for != self._workers:
             return
-        mark, dataset = self._first_mark, self._loader.dataset
+        mark, dataset = self._mark(first), self._loader.dataset
         with fixed_random_numbers(), suppress(Exception):  # It has never promised to bear a copy.
             sampler, seeded = copy.deepcopy((self.sampler, self.seeded), {id(dataset): dataset})
             if self._order is not None and order_of(seeded) != self._order:
                 set_order(seeded, self._order)
             mark = self._mark(next(iter(sampler)))
-        if mark != self._first_mark:
+        if mark != self._mark(first):
             cause = f"on rank {self._rank}, each pass over the sampler has another order"
             self._others.meet(cause, _REMEDY)
         self._is_checked = True
@@ -275,7 +272,7 @@ class OwnBatches:
         if not (ahead := [*islice(batches, 1)]):
             raise Unsupported(f"rank {self._rank} has no batch in epoch {self.epoch}")
         first = copy.deepcopy(ahead[0])
-        self._first_mark = self._mark(first) if self._dealt_for == self._workers else None
+        self._check_order(first)
         batches, last = self._uncounted(chain(ahead, batches)), []
         for batch in islice(batches, start):
             last = [batch]

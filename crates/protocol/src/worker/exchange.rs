@@ -294,6 +294,9 @@ impl<B: Backend> Reduction<B> {
                     let mut roll = own.with_state(backend.read().state_digest());
                     roll.inherited = inherited.clone();
                     children.iter().filter_map(Frame::split).for_each(|(r, _)| roll.merge(&r));
+                    if routing.chunks[chunk].route.parent.is_none() {
+                        consensus.close_roll(&mut roll);
+                    }
                     encode(&roll)
                 });
                 let refusal = input.and_then(|input| input.refusal.clone());

@@ -25,6 +25,7 @@ const GROUP_VALUES: usize = RUN_VALUES * Parts::COUNT;
 pub(super) struct Estate {
     /// The segments of this version that have passed their checksums. Each is read for many heirs.
     checked: (Option<Stamp>, BTreeSet<usize>),
+    pub is_leaving: bool,
     /// The tensors that it has written off.
     stale: Vec<usize>,
 }
@@ -89,10 +90,10 @@ impl Inheritance {
 
 impl Workspace {
     /// Keeps heirs from taking the debts that no step would repay, and returns their tensors.
-    pub fn disown_stale(&self) -> Vec<usize> {
-        let stale = self.debts.stale(true);
-        self.estate.lock().stale.clone_from(&stale);
-        stale
+    pub fn prepare_to_leave(&self) -> Vec<usize> {
+        let estate = &mut *self.estate.lock();
+        (estate.is_leaving, estate.stale) = (true, self.debts.stale(true));
+        estate.stale.clone()
     }
 
     fn groups_in_a_segment(&self) -> usize {
@@ -134,7 +135,7 @@ impl Heir for Workspace {
         let values_of = |groups: Range<usize>| {
             overlap(&(groups.start * GROUP_VALUES..groups.end * GROUP_VALUES), &all)
         };
-        let Estate { checked: (stamp, checked), stale } = &mut *self.estate.lock();
+        let Estate { checked: (stamp, checked), stale, .. } = &mut *self.estate.lock();
         if std::mem::replace(stamp, self.residual.stamp()) != *stamp {
             checked.clear();
         }

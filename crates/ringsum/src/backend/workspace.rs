@@ -304,6 +304,10 @@ impl Workspace {
         if self.codec.delivers_all() || fates.iter().any(|&fate| fate != Fate::Counts) {
             return None;
         }
+        // A leaver's last step must find any damage, which would otherwise end its hand-over.
+        if self.estate.lock().is_leaving {
+            return None;
+        }
         let values = self.codec.layout().values(chunk.blocks.clone());
         let (checksum, energy) = self.residual.leave_in_place(values)?;
         *self.waiting_energy.lock() += energy;

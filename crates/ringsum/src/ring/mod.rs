@@ -155,7 +155,7 @@ impl Ring {
     ) -> Result<bool, Error> {
         let [stays_until, until] = [stay, timeout].map(|it| self.node.now().saturating_add(it));
         if self.runtime.lock().is_some() {
-            let stale = self.node.workspace.read().disown_stale();
+            let stale = self.node.workspace.read().prepare_to_leave();
             self.announce_stale(self.next_step(), &stale);
         }
         let left = self.call(Goal::Leave { until, stays_until }, caller);

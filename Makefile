@@ -166,7 +166,7 @@ fuzz: toolchain
 	scripts/fuzz $(or $(DURATION),60) $(TARGETS)
 
 # 2,000 draws of step sizes, shapes and faults under `join`, 10 of them on 256 workers, and 400 under
-# Job. It takes about five core-hours. `TIMES=20` runs a tenth, and `FIRST=5000` other draws.
+# Job. It takes about three core-hours. `TIMES=20` runs a tenth, and `FIRST=5000` other draws.
 .PHONY: drawn-steps
 drawn-steps: everything
 	FIRST_DRAW=$(or $(FIRST),1000) TIMES_THE_DRAWS=$(or $(TIMES),200) $(PYTHON) -m pytest -q -n $(TEST_JOBS) \

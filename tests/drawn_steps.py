@@ -11,6 +11,8 @@ MOST_ERROR = 1.5
 TILE_VALUES = 64 * 64
 LEAST_COMPRESSION = 15
 SPAN = 1e6
+_NOISE = np.random.default_rng(0).laplace(size=1 << 22).astype(np.float32)
+"""Gradients are cut from this at random places, since drawing them would take most of the time."""
 
 
 def seeds(usual: int) -> range:
@@ -40,10 +42,10 @@ class Draw:
         }
         self.has_rare_rows = bool(dice.integers(2))
         self.tuning = {"early_steps": int(dice.choice([0, 10, 100]))}
-        self._common = dice.choice([0, 0, 1, 5])
+        self._common = int(dice.choice([0, 0, 1, 5]))
         """The size of the part that all members share, over that of their own."""
-        self._cancels = dice.random() < 0.2
-        self._spread = dice.choice([1, 3, 10])
+        self._cancels = bool(dice.random() < 0.2)
+        self._spread = int(dice.choice([1, 3, 10]))
         """How far members' sizes lie apart."""
         shared = self._draw_sizes()
         is_alike = dice.random() < 0.7
@@ -51,18 +53,17 @@ class Draw:
         self._scales = {name: self._draw_scales(shape) for name, shape in self.shapes.items()}
 
     def gradient(self, step: int, *who: int) -> dict[str, np.ndarray]:
-        own, shared = (
-            np.random.default_rng([self.seed, 1, step, *each]) for each in ([1, *who], [])
-        )
+        own = np.random.default_rng([self.seed, 1, step, *who])
+        shared = np.random.default_rng([self.seed, 2, step])
         factor, sign = self._spread ** own.random(), (-1) ** (self._cancels * sum(who))
         gradient = {}
         for name, shape in self.shapes.items():
-            values = factor * own.laplace(size=shape)
+            values = factor * _noise(own, shape)
             if self._common:
-                values += sign * self._common * shared.laplace(size=shape)
+                values += sign * self._common * _noise(shared, shape)
             if name == "table" and self.has_rare_rows:
                 values *= own.random((shape[0], 1)) < 3 / (3 + np.arange(shape[0])[:, None]) ** 1.2
-            size = self._sizes[name][step % STEPS] * self._scales[name]
+            size = float(self._sizes[name][step % STEPS]) * self._scales[name]
             gradient[name] = np.asarray(size * values, np.float32)
         return gradient
 
@@ -85,11 +86,16 @@ class Draw:
         """Rows and columns differ in size, as a real layer's do."""
         sigma, axes = self.dice.choice([0, 0.5, 1.5]), np.eye(len(shape), dtype=bool)
         sides = (self.dice.lognormal(0, sigma, np.where(axis, shape, 1)) for axis in axes[:2])
-        return np.asarray(math.prod(sides))
+        return np.asarray(math.prod(sides), np.float32)
+
+
+def _noise(dice: np.random.Generator, shape: tuple[int, ...]) -> np.ndarray:
+    size = math.prod(shape)
+    return _NOISE[dice.integers(len(_NOISE) - size) :][:size].reshape(shape)
 
 
 def energy(values: np.ndarray) -> float:
-    return float(np.square(values, dtype=np.float64).sum())
+    return float(np.vdot(values, values))
 
 
 def errors(sums, gradients) -> dict[str, float]:
@@ -97,7 +103,7 @@ def errors(sums, gradients) -> dict[str, float]:
     found = {}
     for name in (name for name in sums if sums[name].size >= TILE_VALUES):
         own = [each[name] for each in gradients]
-        true = np.sum(own, axis=0, dtype=np.float64)
+        true = sum(own)
         error = energy(sums[name] - true)
         found[name] = error and error / max(energy(true), sum(map(energy, own)))
     return found

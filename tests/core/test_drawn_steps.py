@@ -2,9 +2,10 @@
 
 from statistics import harmonic_mean
 
+import numpy as np
 import pytest
 from drawn_steps import LEAST_COMPRESSION, MOST_ERROR, STEPS, Draw, energy, errors, seeds
-from threaded_job import crash, total
+from threaded_job import bits_of, crash
 
 WORKERS = (2, 3, 4, 5, 8, 13, 20)
 LARGE_RING_EVERY = 200
@@ -22,7 +23,8 @@ class Run:
         self.settings |= {"straggler_wait": "inf", "threads": 1}
         self.rings, self.away = job.found(workers, self.draw.shapes, **self.settings), []
         self.settings["workers"] = workers
-        self.largest_step, self.flushes = 0.0, False
+        self.largest_step = self.worst_error = 0.0
+        self.residuals = {ring.name: ring.residuals() for ring in self.rings}
 
     def fault(self):
         """Kills a worker, restarts one with its residual, or asks for a flush."""
@@ -40,21 +42,42 @@ class Run:
 
     def step(self, number):
         """Checks agreement, conservation, the error and the residual. Returns the compression."""
-        gradients = [self.draw.gradient(number, int(ring.name[1:])) for ring in self.rings]
-        sent = sum(ring.bytes_sent for ring in self.rings)
-        sums = self.job.step(self.rings, gradients)
-        sent = sum(ring.bytes_sent for ring in self.rings) - sent
-        true, own = total(gradients), sum(energy(total([each])) for each in gradients)
-        self.largest_step = max(self.largest_step, energy(true), own)
-        residual = sum(energy(total([ring.residuals()])) for ring in self.rings)
-        assert residual < MOST_RESIDUAL * self.largest_step, number
+        rings = self.rings
+        given = {ring: self.draw.gradient(number, int(ring.name[1:])) for ring in rings}
+        sent = sum(ring.bytes_sent for ring in rings)
+        steps = self.job.each(rings, lambda ring: ring.allreduce(given[ring]))
+        sent = sum(ring.bytes_sent for ring in rings) - sent
+        sums, gradients = steps[0].sums, [*given.values()]
+        assert len({bits_of(step.sums) for step in steps}) == 1
+        assert sorted(steps[0].members) == sorted(ring.name for ring in rings)
+
+        # A restarted worker must have the residual that it was killed with.
+        before = [self.residuals[ring.name] for ring in rings]
+        after = [ring.residuals() for ring in rings]
+        self.residuals |= {ring.name: each for ring, each in zip(rings, after, strict=True)}
+        for name in sums:
+            drift, size = sums[name].astype(np.float64), np.zeros_like(sums[name])
+            for add, terms in (np.add, after), (np.subtract, before + gradients):
+                for each in terms:
+                    add(drift, each[name], out=drift)
+                    size += abs(each[name])
+            assert (abs(drift) <= (len(rings) + 1) * 2.0**-23 * size).all(), (number, name)
+
+        true = {name: sum(each[name] for each in gradients) for name in sums}
+        self.largest_step = max(self.largest_step, energy_of([true]), energy_of(gradients))
+        assert energy_of(after) < MOST_RESIDUAL * self.largest_step, number
 
         # A flush delivers all residuals in float32, as its caller has asked.
-        if self.rings[0].last_outcome.flushed:
+        if steps[0].flushed:
             return None
         found = errors(sums, gradients)
-        assert max(found.values()) <= MOST_ERROR, (number, found)
-        return 2 * (len(self.rings) - 1) * 4 * true.size / sent
+        self.worst_error = max(self.worst_error, *found.values())
+        assert self.worst_error <= MOST_ERROR, (number, found)
+        return 2 * (len(rings) - 1) * sum(each.nbytes for each in sums.values()) / sent
+
+
+def energy_of(many):
+    return sum(energy(values) for each in many for values in each.values())
 
 
 @pytest.mark.parametrize("seed", seeds(10))
@@ -66,5 +89,6 @@ def test_no_steps_error_passes_its_own_size_and_every_step_conserves(job, seed, 
         if (compression := run.step(number)) and not is_faulty:
             dense.append(compression)
     assert not any(ring.write_offs for ring in run.rings)
+    record_property("worst error", run.worst_error)
     record_property("compression", compression := harmonic_mean(dense))
     assert compression >= LEAST_COMPRESSION

@@ -11,7 +11,7 @@ use super::*;
 use crate::backend::steady::{Member, members, step};
 use crate::backend::{Gradient, Readable, Writable};
 
-const SHAPES: [[usize; 2]; 3] = [[700, 300], [1, 77], [90, 4099]];
+const SHAPES: [[usize; 2]; 3] = [[2800, 150], [1, 77], [3900, 99]];
 const VALUES: usize = 1 << 20;
 const STEPS: u64 = 12;
 

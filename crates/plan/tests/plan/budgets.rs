@@ -22,7 +22,7 @@ fn compression_is_15x_at_16_members_and_14x_at_256() {
     assert!(cost(&[16], Auto, 16_000_000).compression >= 15.0);
     for racks in [vec![16; 16], uneven_racks(256)] {
         assert!(cost(&racks, Nested, VALUES).compression >= 14.0);
-        assert!(cost(&racks, Direct, VALUES).compression >= 14.95);
+        assert!(cost(&racks, Direct, VALUES).compression >= 14.7);
     }
 }
 

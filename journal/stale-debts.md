@@ -1,0 +1,43 @@
+# Who writes off a stale debt, and when
+
+## The problem
+
+With [two accounts](two-accounts.md), a step repays at most what its own size allows. After a spike of 1e6 times, the residual is never repaid. No step is harmed, but float32 rounds
+every later error away beside it, and a checkpoint would carry it for ever. The earlier codec wrote such a residual off on all workers at once, from peaks that it kept in its shared state.
+That state is gone, and the point was to keep it gone.
+
+## Options
+
+| option | why not |
+|---|---|
+| Write off in any step whose input is 16 times below the residual | An epoch's short last step, or a bucket of short clips, would lose a healthy residual each time. |
+| Model the debt from the sums, which all members share | It is a guess. Where gradients cancel, the sums are small while each hop's input is large and does repay. It also puts a history back into the shared state. |
+| Mark the messages, as a discard does | Every other member then drops its residual a step later, as damage, and a view change must announce that. |
+| **Each worker compares its own residual with its own last 32 steps** | Chosen. Conservation is a sum over members, so they need not agree. Each logs its own loss. |
+
+The rule is in `crates/ringsum/src/backend/debts.rs`. It applies only with `stale_above`, which `ringsum.torch` sets to 16.
+
+- An ordinary step writes a tensor's debt off if it has 16 times the norm of each of the last 32 steps. Rows that wait for a gradient are not counted, or a healthy table would be written off.
+- A flush cannot wait. The largest of 32 steps is then the spike itself, so it compares with their median. After a spike of 17 steps the median is the spike too, so it takes the largest of the last four if that is less.
+  One to three short steps before a pause therefore lose nothing.
+- A flush clears the history, so a job that resumes from it has an unbroken run's bits.
+
+## What went wrong
+
+The first version counted only the steps in which this worker had encoded something. A worker that was evicted or skipped just after a spike then knew of no other step, and its first flush delivered 4e4 times the usual sum.
+`test_a_worker_that_was_away_brings_no_stale_residual_back` caught that. Now the sum's energy stands in for such steps.
+
+## What it costs
+
+- The earlier codec sent a large spike of up to 16 steps as float32, at 18 times the bytes, and lost nothing. Now the spike's error is written off, and with it the ordinary residual of that tensor.
+- A restarted worker has no history, so it keeps a stale debt for 32 more steps, or through a flush that comes at once.
+- `ring.write_offs` lists such a loss only on the worker that had it.
+
+## Also removed
+
+The warning that "the residual keeps growing" went. It told of feedback that ran away, which bounded payments rule out, and after a steady fall it would have called a harmless debt harmful.
+In its place, `core/cancelling.py` warns of the one case in which a step's error can still outweigh its sum: gradients that cancel between workers. Those once got more bits by themselves, and now keep their width.
+
+## The drawn steps
+
+`tests/drawn_steps.py` draws shapes, sizes over a factor of 1e6, and members up to 10 times apart, which may agree or cancel. All 12 draws of `make test` fail at 366eaa30, with worst errors of 1.5 to 1e12 when they first pass the limit.

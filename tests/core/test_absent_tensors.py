@@ -100,18 +100,18 @@ def test_a_ring_of_another_size_finds_the_residuals_that_have_waited(job):
 
 
 @pytest.mark.parametrize("size", [10, 30, 1e6, 1e-4])
-def test_the_flush_after_a_spike_or_a_fall_waits_for_its_tensor(job, size):
+def test_the_residual_of_a_spike_or_a_fall_waits_for_its_tensor_and_spares_its_next_step(job, size):
     rings = job.found(3, SHAPES)
     for _ in range(5):
         turn(job, rings, "ab")
-    usual = np.linalg.norm(rings[0].residuals()["a"]) * min(size, 1)
     turn(job, rings, "ab", size)
     owed = [ring.residuals()["a"] for ring in rings]
     for names in "b", "", "b":
         turn(job, rings, names, min(size, 1))
     assert np.array_equal(owed, [ring.residuals()["a"] for ring in rings])
-    turn(job, rings, "a", min(size, 1))
-    assert np.linalg.norm(rings[0].residuals()["a"]) < 2 * usual
+    exact = sum(own_gradient(ring, "a", min(size, 1))["a"] for ring in rings)
+    error = turn(job, rings, "a", min(size, 1)).sums["a"] - exact
+    assert np.linalg.norm(error) < np.linalg.norm(exact)
 
 
 def test_a_flush_on_request_delivers_the_residuals_of_absent_tensors_and_says_so(job):

@@ -82,7 +82,7 @@ def test_a_table_with_few_rows_in_use_spends_its_saved_bytes_on_them(job):
         return error / np.linalg.norm(total(given)), rings[0].bytes_sent - before
 
     errors, sent = zip(*map(error_and_bytes, [0.01] * 12 + [1] * 4), strict=True)
-    assert max(errors[:12]) < errors[-1] / 10 and max(sent[4:12]) < sent[-1] / 2
+    assert max(errors[:12]) < errors[-1] / 10 and max(sent[1:12]) < sent[-1] / 2
 
 
 def test_a_flipped_exponent_in_a_sparse_tables_first_step_leaves_no_error(job):
@@ -97,7 +97,7 @@ def test_a_flipped_exponent_in_a_sparse_tables_first_step_leaves_no_error(job):
 
 @pytest.mark.parametrize("size", [300, 1e6])
 @pytest.mark.parametrize("spiked_steps", [1, 3])
-def test_a_large_spike_costs_extra_bytes_only_in_its_own_steps(job, size, spiked_steps):
+def test_a_large_spike_costs_no_extra_bytes(job, size, spiked_steps):
     rings = job.found(4, shapes := {"weight": (512, 700)})
 
     def sent(factor):
@@ -107,7 +107,4 @@ def test_a_large_spike_costs_extra_bytes_only_in_its_own_steps(job, size, spiked
         return sum(ring.bytes_sent for ring in rings) - before
 
     usual = np.median([sent(1) for _ in range(10)])
-    # Each value makes three hops to its owner and three back, with a bit for its place.
-    as_outliers = 512 * 700 * 6 * (32 + 1) / 8
-    assert max(sent(size) for _ in range(spiked_steps)) < as_outliers + usual
-    assert max(sent(1) for _ in range(10)) < 1.5 * usual
+    assert max(map(sent, [size] * spiked_steps + [1] * 10)) < 1.1 * usual

@@ -189,7 +189,7 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
     for half in 0..2 * SHORT_ROUNDS {
         let half = in_order::<UNDOES>(half, 2 * SHORT_ROUNDS);
         let round = half / 2;
-        if half % 2 == 0 {
+        if half.is_multiple_of(2) {
             for (line, signs) in lines.iter_mut().zip(signs(key, round)) {
                 let (vector, signs) = (V::load(&line.0), V::load(signs).mul(V::splat(4.0)));
                 line.0 = match UNDOES {

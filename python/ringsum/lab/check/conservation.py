@@ -28,8 +28,6 @@ _NOTHING: Entry = {"norm": 0.0}
 _EPSILON = 2.0**-23
 # A write-off gives the norm "as last heard", which may be a step old.
 _NORM_SLACK = 4.0
-# The codec flushes tensors by itself after a spike, and does not tell the caller.
-_STEPS_AFTER_A_SPIKE = 4
 
 
 @dataclass
@@ -195,14 +193,10 @@ def _is_owed(version: _Version, after_step: int) -> bool:
 
 def absent_gradients_wait(history: History) -> Iterator[str]:
     """Only a flush delivers the residual of a tensor for which nobody has a gradient."""
-    last_spike, spiky = -math.inf, history.entries("start")[0][1].get("spiky", [])
     for number, step in history.steps.items():
-        may_flush = step.is_flush or number <= last_spike + _STEPS_AFTER_A_SPIKE
         unasked = np.where(np.isnan(step.gradients()).all(axis=0), unpack(step.entry["sums"]), 0)
-        if not may_flush and np.delete(unasked, spiky).any():
+        if not step.is_flush and unasked.any():
             yield f"step {number} has a sum for a tensor that no member added"
-        if any(entry.get("spike") for entry in step.counted.values()):
-            last_spike = number
 
 
 def flushes_are_granted(history: History) -> Iterator[str]:

@@ -2,7 +2,7 @@
 
 Every line has a `kind` and a `time`. A worker writes, in the order that they happen:
 
-    start     worker, min_workers, launch, spiky        the samples that may spike in any step
+    start     worker, min_workers, launch
               and weighs                                whether straggler_wait is auto
     submit    step, model, tickets, gradient, bad, behind   before the call is made
               and spike, abstains, asks_for_flush, if so  NaN in `gradient` is an absent tensor

@@ -115,15 +115,11 @@ class Trainer:
         majority = int(os.environ["RINGSUM_WORKERS"]) // 2 + 1
         min_workers = int(os.environ.get("RINGSUM_MIN_WORKERS", majority))
         first_step, checkpoint = self.launch.first_step, self.launch.checkpoint
-        # A sparse table's gradient swings so widely that any step may be a spike.
-        is_sparse = [key.startswith(SPARSE_TENSOR) for key in self.samples]
-        spiky = np.flatnonzero(np.repeat(is_sparse, _SAMPLES_PER_TENSOR)).tolist()
         self.note(
             "start",
             worker=self.name,
             min_workers=min_workers,
             launch=first_step,
-            spiky=spiky,
             weighs=os.environ.get("RINGSUM_STRAGGLER_WAIT", "auto") == "auto",
         )
         try:

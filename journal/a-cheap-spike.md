@@ -1,5 +1,7 @@
 # A spike that costs no bytes
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 **This is not merged,** since it [writes off true gradient](#why-it-is-not-merged) in jobs that have no fault. It is kept as [a patch](a-cheap-spike.patch), which also has the benchmarks below.
 So "before" is today's code, and "after" is the patch before its last change, a pause between episodes.
 

@@ -1,5 +1,7 @@
 # After a fall, only the flush is spoilt
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 [Outliers](zeros-absent-tensors-and-outliers.md) keep a short spike out of the residuals. A spike in a tensor's first step, or one that lasts five, is
 quantized like any gradient. When it ended, up to two steps had an error of its size. The aim was to bound both by one rule. Only one of them can be.
 

@@ -1,5 +1,7 @@
 # After a spike, one step carries more bits
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 A step 300 times the usual size leaves residuals 300 times the usual size. Conservation says that
 they must be delivered, and a training run wants its error back to normal at once.
 

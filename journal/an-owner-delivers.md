@@ -1,5 +1,7 @@
 # An owner delivers as it stages
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 **The problem.** After [the first attempt](halving-a-step.md), a step of 1.2e9 values took 5.6 core-seconds where the aim is 3.1, and exposed 654 ms on two threads where the aim is 360.
 **Both are still missed.** An owner's arithmetic is an eighth cheaper, the rest by at most 4%, and no bit has changed. In a ring of two that should be 8% of the kernels' time. Whole steps were too noisy to confirm it.
 

@@ -1,5 +1,7 @@
 # Even blocks: scales may help, and may not do much harm
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 **The problem.** [Row and column scales](row-and-column-scales.md) come from past sums. A value far above its usual size was magnified before the rotation, and its error fell on the rest of its block.
 [Columns that woke](bugs/columns-that-wake-swamp-the-sums.md), and [one dense column](bugs/a-dense-column-drowns-a-table.md), made training diverge in silence.
 

@@ -1,12 +1,14 @@
 # When a rise becomes a tensor's usual size
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 **The problem.** A value far above its tensor's *usual size* travels as an outlier, in float32, and leaves no error. Three bugs came from how that size moved.
 It rose for anything that kept coming, which [took a table to 8 bits](bugs/a-table-with-a-penalty-goes-to-8-bits.md) for a few rows, and [quantized bursts](bugs/bursts-of-a-few-large-steps.md) that 8 bits cannot hold.
 It fell with one tiny step, so [the return was a rise](bugs/a-dip-costs-16-float32-steps.md).
 
 ## The rule
 
-A rise becomes usual only to save bytes. [`peak.rs`](../crates/codec/src/peak.rs) has the numbers.
+A rise becomes usual only to save bytes. `peak.rs` has the numbers.
 
 - It has used up its allowance: 16 steps in a row, or 128 if it is in under a sixth of the values. A widened tensor under `stale_above` has 4, since its error can wait for the next large step.
 - Or it keeps coming, and 8 bits for the whole tensor are both cheaper and enough.

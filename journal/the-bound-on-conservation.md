@@ -12,7 +12,7 @@ and the owner's `d` is `s`. The sender gets `d` by decoding its own message with
 so both hold the very same float. Add the last line up over the members. Every `d` but the owner's
 appears once with each sign, and cancels exactly, which leaves `s + Σ (r' - r - g) = 0`.
 
-The rotation, the scales, the quantization, the feedback and an owner's [holdback](../docs/accuracy.md#the-holdback) all lie inside `encode` and
+The rotation, the scales, the quantization, the feedback with its second account, and an owner's [holdback](../docs/accuracy.md#the-holdback) all lie inside `encode` and
 `decode`. They decide how good `d` is, and have no part in the bound. The only errors are those of
 the additions written above. Each is at most `u = 2⁻²⁴` times the size of its result, and an addition
 whose result is subnormal is exact.
@@ -27,20 +27,16 @@ Write `M = Σ (|g| + |r| + |r'|)`, and `E` for the total size of all those error
 
 So `E ≤ (n + 1) u (M + E)`.
 
-Values that travel as float32 (`exact` tensors, `bits=32`, a flush, and tails of up to 8 values) are sent as
+Values that travel as float32 (`exact` tensors, `bits=32`, a flush, and tensors of up to 8 values) are sent as
 `d = a + r`, with `r' = 0`. That is one addition a member in place of the two in item 3, and its
 result is at most `M + E`. So at worst `E ≤ (2n - 1) u (M + E)`.
 
 Either way `E ≤ (2n + 2) u M` for `n ≤ 3,000`, which is the bound. The checker's own rounding in
 float64 is some 2²⁹ times smaller.
 
-## Zeros and outliers
+## Zeros
 
 A member whose `a` is zero sends `d = 0`, and keeps `r' = r` exactly. That is a case of the lines above.
-
-An outlier is taken out of its `g` whole, which leaves an exact zero, and is added up over the same tree. So each member's `g` enters
-just one of two sums, and at each edge their two results together are at most `M + E`. Item 2 stands. Adding the two sums at the end is one
-more addition, so `E ≤ (n + 2) u (M + E)`, which is within the bound.
 
 ## Checking a run
 

@@ -1,5 +1,7 @@
 # Widening: more bits while steps are uneven
 
+[Two accounts](two-accounts.md) replaced this mechanism. The tag `learned-scales-codec` has its code.
+
 **The problem.** A step's error is in proportion to its size, and comes back in the next few steps. With [length buckets](bugs/length-buckets-cost-accuracy.md), [two tasks](bugs/a-larger-task-drowns-a-smaller.md)
 or [two optimizers](bugs/optimizers-get-each-others-error.md), those are often far smaller. Clipping, or the second optimizer, then gives that noise the weight of a gradient.
 
@@ -13,7 +15,7 @@ or [two optimizers](bugs/optimizers-get-each-others-error.md), those are often f
 
 ## The rule
 
-A width must come from results alone, since a worker that replays a step has nothing else. [`widening.rs`](../crates/codec/src/widening.rs) has the numbers.
+A width must come from results alone, since a worker that replays a step has nothing else. `widening.rs` has the numbers.
 
 - **Falls.** The mean ratio of one sum's energy to the next is how much more old error the average step gets. A leaky sum of that ratio widens a tensor once the mean is above 3. The worst recent fall sets the width.
 - **Measured error.** Gradients that cancel between workers give a steady sum and a high error, which only the votes can show. A member that sees it asks for bits in its next message, so that the request reaches the result.
@@ -41,7 +43,7 @@ Steady training keeps its bytes. These are the gate's small models on 8 members,
 
 ## Slow swings
 
-That rule missed [long turns and sorted batches](bugs/long-turns-are-not-widened.md). So [`swings.rs`](../crates/codec/src/swings.rs) also follows each tensor's highs and lows.
+That rule missed [long turns and sorted batches](bugs/long-turns-are-not-widened.md). So `swings.rs` also follows each tensor's highs and lows.
 Sums that fall 16-fold in energy and come back within 250 steps get the bits that this range needs. A level counts once two ordinary steps in a row have reached it.
 
 | option | against |

@@ -123,7 +123,7 @@ fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, 
     }))
 }
 
-/// How many times the residual holds the input. The two have these norms.
+/// How many times the residual holds the input, beyond what chance gives. The two have these norms.
 #[inline(always)]
 fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f64 {
     if debt == 0.0 {
@@ -136,7 +136,8 @@ fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f
         let residual = per_debt.times(get::<V>(&scratch.balances.residual, row));
         unrolled!(|i| products.0[i] = input[i].mul_add(residual[i], products.0[i]));
     }
-    f64::from(products.total()) * debt / size
+    let chance = (3.0 / (mask.count as f64).sqrt()).min(0.5);
+    (f64::from(products.total()) - chance) * debt / size
 }
 
 /// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`

@@ -16,10 +16,12 @@ use crate::settings::Settings;
 /// A holdback makes up for no more error than this.
 const MOST_ERROR: f64 = 0.6;
 /// An owner holds back nothing once its residual holds so many times the input.
-const MOST_HELD: f64 = 2.4;
+const MOST_HELD: f64 = 2.1;
 /// An input is *noisy* if about half of its energy is error, as when one leaf's gradient outweighs
-/// all the others. Over this range of that share, the holdback rises to its full size in any step.
-const NOISY: Range<f64> = 0.45..0.55;
+/// all the others. Over this range of that share, the holdback rises to [`NOISY_HOLDBACK`] in any step.
+const NOISY: Range<f64> = 0.45..0.6;
+/// It halves the error's energy. No more than the root of the noise is held, since no more is repaid.
+const NOISY_HOLDBACK: f64 = 0.3;
 /// A result with more noise than this belongs to a job whose inputs are always noisy.
 const COARSE_NOISE: f64 = 0.2;
 
@@ -83,7 +85,8 @@ impl Rule {
         let noisy = if noise < COARSE_NOISE { noisy } else { 0.0 };
         let full = 1.0 - (1.0 + (self.shrink * noise).min(MOST_ERROR)).sqrt().recip();
         let fullness = (holds / MOST_HELD).clamp(0.0, 1.0);
-        let holdback = full * usual.max(noisy) * (1.0 - fullness * fullness);
+        let most = (full * usual).max(NOISY_HOLDBACK.min(noise.sqrt()) * noisy);
+        let holdback = most * (1.0 - fullness * fullness);
         Terms {
             holdback,
             release: (usual * self.repayment).max(noisy * terms.of_residual),

@@ -157,10 +157,10 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x067e_d400_f8f3_731d),
-        (2, 0x8339_3228_f01a_37f0),
-        (3, 0x8b45_e415_91d0_89d1),
-        (4, 0xfbae_b773_0d33_e4a8),
+        (1, 0x96e7_29d1_e04e_6a62),
+        (2, 0x0fe4_324e_2b0f_f220),
+        (3, 0x3d27_9236_3f86_d11a),
+        (4, 0xe5f8_65b4_3419_049e),
         (8, 0xd901_a942_1535_78df),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xf1d0_ed2d_acd1_b65a, "{found:x}");
+    assert!(found == 0x3a25_c4a7_4f9f_0a88, "{found:x}");
 }
 
 #[test]

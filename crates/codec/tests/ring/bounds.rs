@@ -136,6 +136,7 @@ fn the_error_is_that_of_the_rule_on_paper() {
     }
 }
 
+/// `RINGSUM_DRAWS` asks for more draws.
 #[test]
 fn drawn_sizes_and_shapes_keep_every_steps_error_bounded() {
     let shapes: [&[usize]; 8] = [
@@ -149,6 +150,7 @@ fn drawn_sizes_and_shapes_keep_every_steps_error_bounded() {
         &[24, 200],
     ];
     let seeds = std::env::var("RINGSUM_DRAWS").map_or(32, |draws| draws.parse().unwrap());
+    let mut worst = 0.0_f64;
     for seed in 0..seeds {
         let random = &mut SmallRng::seed_from_u64(seed);
         let (shape, mut size) = (shapes[seed as usize % shapes.len()], 1.0);
@@ -168,7 +170,26 @@ fn drawn_sizes_and_shapes_keep_every_steps_error_bounded() {
             let gradients = ring.gradients(|member, at| size * f32::from(is_live(member, at)));
             let error = relative_error(&mut ring, &gradients);
             assert!(error < 1.5, "{error} in step {step} of seed {seed}");
+            worst = worst.max(error);
         }
+    }
+    println!("the worst step's error is {worst:.2}");
+}
+
+#[test]
+fn a_lone_leaf_of_256_members_has_a_bounded_error_after_any_steps() {
+    let levels = [1, 2, 2, 3, 4, 4, 6, 6].map(|bits| (2, bits));
+    let mut ring = Ring::new(
+        Tree::stars(&levels),
+        vec![tensor(&[SIDE, SIDE])],
+        tuned(2, &[("early_steps", "30")]),
+    );
+    let mut gradients = vec![vec![0.0; SIDE * SIDE]; 256];
+    for step in 0..120 {
+        let size = if step % 50 == 40 { 1e4 } else { 1.0 };
+        gradients[0] = Vec::from_iter((0..SIDE * SIDE).map(|at| size * gaussian([step, at, 0])));
+        let error = relative_error(&mut ring, &gradients);
+        assert!(error < 1.5, "{error} in step {step}");
     }
 }
 

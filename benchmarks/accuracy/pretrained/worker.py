@@ -1,6 +1,5 @@
 """One worker of a run: an ordinary script for `Job`."""
 
-import math
 import time
 from itertools import count, groupby, islice
 from typing import Any
@@ -22,10 +21,6 @@ CLIP_NORM = 1.0
 # With copies of the last frame. Each length costs each worker 15 MB of compiled kernels.
 FRAMES_PADDED_TO = 64
 MOST_IN_A_PASS = 8
-# Many workers share a few cores, and the study may be suspended. Nobody is to be skipped for that.
-PATIENCE = dict.fromkeys(
-    ("heartbeat_timeout", "step_timeout", "join_timeout", "quorum_timeout"), 86_400.0
-) | {"straggler_wait": math.inf}
 
 
 class Holdback:
@@ -65,15 +60,9 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
         model,
         optimizer,
         state={"held": holdback.held, "losses": losses, "totals": totals},
-        seed=run.seed,
         log=note_bytes,
-        progress=False,
-        save_every=None,
         workers=workers,
-        min_workers=workers,
-        threads=1,
         **({"compression": 16} if run.arm == COMPRESSED else {"bits": 32}),
-        **PATIENCE,
         **place,
     )
 

@@ -1,0 +1,1 @@
+"""Steady and uneven training recipes through the real `Job`, against float32."""

@@ -19,7 +19,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 )))
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
-.PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
+.PHONY: recipe recipe-gate whisper job-accuracy stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: gpu-build gpu-emulated kernel job-promises agents slurm sick
 .PHONY: python-packages extension rust-test-programs rust-timed-tests rust-untimed-tests
 
@@ -147,10 +147,10 @@ recipe: build/recipe/data/valid.jsonl
 	.venv/bin/ringsum run -n 8 --restarts 3 -- $(PYTHON) examples/recipe/train.py
 	$(PYTHON) examples/recipe/decode.py build/recipe/exp
 
-# Downloads openai/whisper-tiny. One worker is killed on the way.
+# Downloads openai/whisper-tiny. It trains at 16x and in float32, each through a kill, a drain and a pause.
 whisper: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
-	.venv/bin/ringsum run -n 4 --restarts 1 -- $(PYTHON) examples/recipe/finetune_whisper.py --kill-at 5
+	$(PYTHON) -m benchmarks.accuracy.whisper build/whisper-faults $(OPTIONS)
 
 # About 3 core-hours, and resumes if stopped. `OPTIONS="--forms default,no-holdback,16x"` adds rows.
 recipe-gate: build/recipe/data/valid.jsonl
@@ -163,6 +163,11 @@ accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES) espeak-ng
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
 		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS)) $(OPTIONS)
+
+# About 4 core-hours, and resumes if stopped. It adds this build's runs to the committed results.
+job-accuracy: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy.jobs $$(git describe --always --exclude '*') $(OPTIONS)
 
 # Downloads a recognizer, and adds the runs that the committed results lack. It uses a GPU if there
 # is one. docs/accuracy.md lists the values of STUDY. `OPTIONS="--minutes 0"` only prints the table.

@@ -6,7 +6,6 @@ ringsum export build/whisper whisper.safetensors --tag best
 Words are compared without case, accents or punctuation.
 """
 
-import math
 import os
 import signal
 from pathlib import Path
@@ -26,7 +25,7 @@ def main(
     language: str = "it",
     folder: Path = Path("build/whisper"),
     epochs: int = 2,
-    batch_size: int = 4,
+    batch_seconds: float = 10,
     rate: float = 1e-4,
     kill_at: int | None = None,
 ):
@@ -41,7 +40,7 @@ def main(
     model = WhisperForConditionalGeneration.from_pretrained(name).to(device).train()
     model.freeze_encoder()
     optimizer = torch.optim.AdamW(model.get_decoder().parameters(), rate, fused=True)
-    counters, error_rates = {"batches": 0}, []
+    counters, error_rates = {"clips": 0}, []
     state = {"counters": counters, "error_rates": error_rates}
     config = {"name": name, "language": language}
     job = Job(model, optimizer, state=state, checkpoints=folder, config=config, log=show)
@@ -63,25 +62,33 @@ def main(
         heard, labels, _ = batch
         if kill_at is not None and job.step >= kill_at:
             kill_rank_1_once()
+        job.add(clips=torch.tensor(len(labels)))
+        return summed_loss(heard.to(device), labels)
+
+    def summed_loss(inputs, labels):
         tokens = (labels != IGNORED).sum().item()
-        return model(**heard.to(device), labels=labels.to(device)).loss * tokens, tokens
+        return model(**inputs, labels=labels.to(device)).loss * tokens, tokens
 
     def update():
-        """The rate rises for five steps, and falls with the batches, since faults add steps."""
-        left = 1 - counters["batches"] / (epochs * math.ceil(len(seen) / batch_size))
+        """The rate rises for five steps, and falls with the clips, since faults add steps."""
+        left = 1 - counters["clips"] / (epochs * len(seen))
         optimizer.param_groups[0]["lr"] = rate * min((job.step + 1) / 5, left)
-        counters["batches"] += len(job.batches)
+        counters["clips"] += int(job.sums["clips"])
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
 
     def score(batch):
-        heard, _, texts = batch
+        heard, labels, texts = batch
+        encoded = {"encoder_outputs": model.get_encoder()(heard.input_features.to(device))}
+        summed, count = summed_loss(encoded, labels)
         tokens = model.generate(
-            **heard.to(device), language=language, task="transcribe", max_length=MOST_TOKENS
+            **encoded, language=language, task="transcribe", max_length=MOST_TOKENS
         )
         guesses = [spell(each) for each in processor.batch_decode(tokens, skip_special_tokens=True)]
         edits = jiwer.process_words(texts, guesses)
         return {
+            "loss": summed.item(),
+            "tokens": count,
             "errors": edits.substitutions + edits.deletions + edits.insertions,
             "words": sum(len(text.split()) for text in texts),
             "transcripts": list(zip(texts, guesses, strict=True)),
@@ -92,9 +99,11 @@ def main(
         if job.step and error_rates[-1] == min(error_rates[1:]):
             job.save("best")
 
-    train = Batches(seen, batch_size, collate, num_workers=1)
-    valid = Batches(list(filter(is_held_out, cuts)), batch_size, collate)
+    durations = [cut.duration for cut in seen]
+    train = Batches.by_duration(seen, durations, batch_seconds, collate, buckets=8, num_workers=1)
+    valid = Batches(list(filter(is_held_out, cuts)), 4, collate)
     job.evaluate("valid", score, valid, then=judge, epochs=1, at_start=True)
+    print(sum(each.numel() for each in model.get_decoder().parameters()), "values are trained")
     job.run(loss, train, epochs=epochs, update=update)
     print("word error rate:", ", then ".join(f"{each:.1%}" for each in error_rates))
 
@@ -105,8 +114,12 @@ def kill_rank_1_once():
 
 
 def show(record):
+    if figures := record.get("ringsum"):
+        sent = f"{figures['workers']} workers, {figures['bytes_sent']} bytes sent"
+        print(f"step {record['step']}: loss {record['loss']:.4f}, {sent}", flush=True)
     if totals := record.get("valid"):
-        print(f"step {record['step']}: {totals['errors']} errors in {totals['words']} words")
+        errors = f"{totals['errors']} errors in {totals['words']} words"
+        print(f"step {record['step']}: {errors}, loss {totals['loss'] / totals['tokens']:.4f}")
         for said, guess in totals["transcripts"][:3]:
             print(f"    said  {said}\n    heard {guess}")
 

@@ -20,7 +20,7 @@ WARM_UP, DECAY = 0.1, 0.5
 
 class Task(Protocol):
     rate: float
-    """Float32's best, on seeds 1 to 3, in steps of about 1.4 times."""
+    """Float32's best, on seeds 1 and 2, in steps of about 1.4 times."""
     steps: int
     clip: float | None
     turns: int
@@ -221,15 +221,15 @@ class NoiseFloor:
 
 
 TASKS: dict[str, Task] = {
-    "steady": Text(0.007),
-    "sgd": Text(0.5, clip=1, is_sgd=True),
-    "buckets": Text(0.007, has_buckets=True),
-    "unclipped-buckets": Text(0.007, clip=None, has_buckets=True),
+    "steady": Text(0.005),
+    "sgd": Text(0.25, clip=1, is_sgd=True),
+    "buckets": Text(0.005, has_buckets=True),
+    "unclipped-buckets": Text(0.005, clip=None, has_buckets=True),
     "random-turns": Text(0.007, turn_steps=0),
     "long-turns": Text(0.007, turn_steps=25),
-    "two-optimizers": Text(0.007, clip=None, steps=300, turns=2),
-    "spikes": Text(0.007, clip=1, spike=30),
-    "huge-spikes": Text(0.007, clip=1, spike=1e4),
+    "two-optimizers": Text(0.005, clip=None, steps=300, turns=2),
+    "spikes": Text(0.005, clip=1, spike=30),
+    "huge-spikes": Text(0.005, clip=1, spike=1e4),
     "table": Text(0.007, vocabulary=2048),
     "speech": Speech(1.4e-3),
     "speech-buckets": Speech(1.4e-3, clip=100, has_buckets=True),

@@ -1,4 +1,4 @@
-"""How long a spike's error lasts on a real ring, and how many bytes it costs to end it."""
+"""How long a spike's error lasts on a real ring, and how many bytes it costs."""
 
 import argparse
 
@@ -15,9 +15,7 @@ def main() -> None:
         prog="python -m benchmarks.accuracy.spikes", description=__doc__
     )
     parser.add_argument("--workers", type=int, default=256)
-    parser.add_argument("--flush-above", help="the codec's setting; inf turns flushes off")
     options = parser.parse_args()
-    tuning = {"flush_above": options.flush_above} if options.flush_above else {}
     print("| spike | last step with twice the usual error | extra bytes, in steps' worth |")
     print("| --- | ---: | ---: |")
     for size in (5, 30, 300, 1e6):
@@ -26,7 +24,7 @@ def main() -> None:
             ("of all", 1, slice(None)),
             ("of all, decaying over 6 steps", 6, slice(None)),
         ):
-            with Members(SHAPES, options.workers, tuning=tuning) as members:
+            with Members(SHAPES, options.workers) as members:
                 sizes = [size ** (1 - step / steps) for step in range(steps)]
                 last, extra = measure(members, sizes, workers)
             print(f"| {size:g} times, {name} | {last or 'none'} | {extra:.1f} |", flush=True)

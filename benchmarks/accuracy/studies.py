@@ -10,7 +10,8 @@ from .runs import Run
 
 # The defaults and the learning rates were chosen on seeds below 100.
 FIRST_FRESH_SEED = 101
-TEXTBOOK = {"scale": "least-error", "feedback": 1, "row_column_scales": False}
+TEXTBOOK = {"feedback": 1, "shrink": 0, "row_column_scales": False}
+"""The nearest that the codec comes to a plain ring with error feedback."""
 OPTIMIZER_NAMES = {
     "adamw": "AdamW",
     "muon": "Muon",
@@ -178,7 +179,7 @@ SHORT_MUON = case("text", "muon", 0.01, workers=8, width=128, steps=60)
 AT_24X = {"settings": {"compression": 24}}
 AT_2_BITS = {"settings": {"bits": 2}}
 INTERRUPTIONS = ("flushes", "resumes")
-ABLATIONS = {"scale": "least-error", "row_column_scales": False, "turns": False}
+ABLATIONS = {"row_column_scales": False, "memory": 1, "shrink": 0, "early_steps": 0}
 NO_HOLDBACK = {"settings": {"tuning": {"shrink": 0}}}
 CHEAP = [replace(SMALL[0], workers=32)]
 """It shows a gap at the least cost: its seeds differ by 0.07%, and a run takes minutes."""

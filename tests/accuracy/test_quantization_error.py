@@ -74,7 +74,7 @@ def test_a_small_tensor_beside_huge_ones_keeps_its_own_relative_error(schedule):
 
 
 @SCHEDULES
-def test_a_spike_is_soon_forgotten_and_neither_discarded_nor_hoarded(schedule):
+def test_a_spike_spoils_no_later_step_and_its_error_is_kept_until_a_drain(schedule):
     rng = np.random.default_rng(0)
     with Members(SHAPES, 256, schedule=schedule) as members:
         usual = usual_error(members, rng)
@@ -88,9 +88,9 @@ def test_a_spike_is_soon_forgotten_and_neither_discarded_nor_hoarded(schedule):
             return energy(error) / members.gradients.size
 
         step(300)
-        errors = np.array([step(1) for _ in range(100)])
-        assert errors[2:].max() < 2 * usual
-        assert energy(members.residuals()) < 1.2 * usual_residual
+        debt = energy(members.residuals())
+        assert max(step(1) for _ in range(100)) < 2 * usual
+        assert energy(members.residuals()) < debt + usual_residual
 
         for _ in range(15):
             step(0)

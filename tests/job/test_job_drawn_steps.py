@@ -2,6 +2,7 @@
 
 import signal
 from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -17,7 +18,7 @@ from torch import nn
 class Drawn(Script):
     """A batch's gradient is drawn from its number, so every worker can work out the true sum."""
 
-    seed, micro_batches = 0, 1
+    seed, micro_batches, write_offs = 0, 1, 0
 
     def main(self):
         def join(*arguments, join=exchange.join, **settings):
@@ -60,40 +61,48 @@ class Drawn(Script):
                 put_off=probe @ (true - total([sums])),
                 residual=probe @ total([residuals]),
                 size=probe @ (abs(true) + abs(total([residuals]))),
-                writes_off=any(lost.step == ring.next_step - 1 for lost in ring.write_offs),
+                write_offs=len(ring.write_offs) - self.write_offs,
                 bytes_sent=ring.bytes_sent,
                 values=len(true),
             )
+            self.write_offs = len(ring.write_offs)
 
 
 @pytest.mark.parametrize("seed", seeds(2))
 def test_no_updates_error_passes_its_own_size_and_every_step_conserves(launch, seed):
     dice = np.random.default_rng(seed)
     kill = "w0", "loss", int(dice.integers(1, STEPS)), signal.SIGKILL
-    crew = launch(variant(Drawn, seed=seed, faults=[kill], epochs=None), int(dice.integers(3, 6)))
+    workers = int(dice.integers(3, 6))
+    crew = launch(variant(Drawn, seed=seed, faults=[kill], epochs=None), workers)
     assert crew.code("w0") == -signal.SIGKILL, crew.output()
     crew.start("w0")
     crew.wait_until_it_counts("w0")
     crew.reach(STEPS)
+    crew.wait_until_it_counts("w0")
     crew.release()
     crew.ends()
 
-    steps, last, compressions = defaultdict(list), {}, []
+    steps = defaultdict(list)
     for event in crew.events("sum"):
         steps[event["step"]].append(event)
     assert [*steps] == [*range(len(steps))]
-    # The job's last step may be a flush.
-    for step, events in [*steps.items()][:-1]:
-        assert max(each["error"] for each in events) <= MOST_ERROR, step
-        before = [last.get(each["worker"], defaultdict(int)) for each in events]
+    del steps[len(steps) - 1]  # The job's last step may be a flush.
+    assert max(each["error"] for events in steps.values() for each in events) <= MOST_ERROR
 
-        def growth(key, events=events, before=before):
-            return sum(each[key] for each in events) - sum(each[key] for each in before)
+    def total_of(key, *numbers):
+        return sum(each[key] for number in numbers for each in steps[number])
 
-        if seed % 2 or not any(each["writes_off"] for each in events):
-            rounding = 2.0**-23 * sum(each["size"] for each in [*events, *before])
-            assert growth("residual") == pytest.approx(events[0]["put_off"], abs=rounding), step
-        if all(each["step"] == step - 1 for each in before):
-            compressions.append(8 * (len(events) - 1) * events[0]["values"] / growth("bytes_sent"))
-        last |= {each["worker"]: each for each in events}
+    # A worker that is coming back relays, so its residual is known only once it counts again.
+    whole, compressions = [step for step in steps if len(steps[step]) == workers], []
+    assert whole[-1] > kill[2]
+    for first, last in pairwise([-1, *whole]):
+        between = range(first + 1, last + 1)
+        if seed % 2 or not total_of("write_offs", *between):
+            put_off = sum(steps[step][0]["put_off"] for step in between)
+            rounding = 2.0**-23 * total_of("size", first, *between)
+            growth = total_of("residual", last) - total_of("residual", first)
+            assert growth == pytest.approx(put_off, abs=rounding), last
+        if len(between) == 1:
+            sent = total_of("bytes_sent", last) - total_of("bytes_sent", first)
+            compressions.append(8 * (workers - 1) * steps[last][0]["values"] / sent)
     assert np.median(compressions) >= LEAST_COMPRESSION

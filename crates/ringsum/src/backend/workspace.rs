@@ -136,6 +136,8 @@ pub struct Workspace {
     pub discard: Mutex<Discard>,
     /// The last step that we made an attempt at and saw commit, with its fates.
     last_fates: Option<(u64, Vec<Fate>)>,
+    /// The step of our last attempt.
+    attempted: Option<u64>,
     /// Of the chunks whose residual this attempt has left in place.
     waiting_energy: Mutex<f64>,
     /// The result of a flush that has just committed, for some other thread to let go of.
@@ -167,6 +169,7 @@ impl Workspace {
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,
+            attempted: None,
             waiting_energy: Mutex::default(),
             spent: Mutex::default(),
             threads: 1,
@@ -332,6 +335,7 @@ impl Backend for Workspace {
         self.apply_discards(at.step);
         self.write_off_stale();
         *self.waiting_energy.get_mut() = 0.0;
+        self.attempted = Some(at.step);
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
         if delivers {
             self.outputs.begin();
@@ -466,6 +470,10 @@ impl Backend for Workspace {
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
         let sums = Sums { result, ..self.sums(measures) };
         self.debts.follow(&sums.measures, &[]);
+        // The step may have counted our attempt at it, so what that wrote off is announced.
+        let was_attempted = self.attempted.take() == Some(at.step);
+        let written_off = if was_attempted { self.written_off.clone() } else { Vec::new() };
+        let sums = Sums { written_off, ..sums };
         self.end_step();
         sums
     }

@@ -40,62 +40,84 @@ impl Accounts<&[u8]> {
     #[inline(always)]
     pub fn read<V: Vector>(self, run: &Run, window: Window, to: &mut Balances) -> Reading {
         V::call(inlined!(move || {
-            let (mut totals, packed) = (Totals::<V>::new(), window.packed());
+            // One account at a time, so that the totals stay in registers.
+            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
             for row in 0..window.height {
-                let residual = read_row(Float32, self.residual, window.row(row));
-                let recent = read_row(Bfloat16, self.recent, packed.row(row));
-                totals.add(residual, recent);
-                set(&mut to.residual, row, residual);
-                set(&mut to.recent, row, recent);
+                set(
+                    &mut to.residual,
+                    row,
+                    residual.add(read_row(Float32, self.residual, window.row(row))),
+                );
             }
-            totals.finish(run, window, to)
+            for row in 0..if run.is_always_plain { 0 } else { window.height } {
+                let values = read_row(Bfloat16, self.recent, window.packed().row(row));
+                set(&mut to.recent, row, recent.add(values));
+            }
+            finish([residual, recent], run, window, to)
         }))
     }
 }
 
 impl Accounts<&mut [u8]> {
+    /// Makes both zero, whose checksum is zero too.
+    #[inline(always)]
+    pub fn clear<V: Vector>(&mut self, window: Window) {
+        let zeros = [V::splat(0.0); ACROSS];
+        for row in 0..window.height {
+            stream_row(Float32, self.residual, window.row(row), zeros);
+            stream_row(Bfloat16, self.recent, window.packed().row(row), zeros);
+        }
+    }
+
     /// Rounds `from.recent` on the way.
     #[inline(always)]
     pub fn write<V: Vector>(&mut self, run: &Run, window: Window, from: &Balances) -> Reading {
         V::call(inlined!(move || {
-            let (mut totals, packed) = (Totals::<V>::new(), window.packed());
+            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
             for row in 0..window.height {
-                let (residual, mut recent) = (get(&from.residual, row), get(&from.recent, row));
-                unrolled!(|i| recent[i] = round_to_bfloat16::<V>(recent[i]));
-                totals.add(residual, recent);
-                stream_row(Float32, self.residual, window.row(row), residual);
-                stream_row(Bfloat16, self.recent, packed.row(row), recent);
+                let values = residual.add(get(&from.residual, row));
+                stream_row(Float32, self.residual, window.row(row), values);
             }
-            totals.finish(run, window, from)
+            for row in 0..if run.is_always_plain { 0 } else { window.height } {
+                let mut values = get(&from.recent, row);
+                unrolled!(|i| values[i] = round_to_bfloat16::<V>(values[i]));
+                stream_row(Bfloat16, self.recent, window.packed().row(row), recent.add(values));
+            }
+            finish([residual, recent], run, window, from)
         }))
     }
 }
 
-/// Of the residual, and of `recent`.
-struct Totals<V>([(Checksum<V>, Squares<V>); 2]);
+/// Of one account.
+struct Totals<V>(Checksum<V>, Squares<V>);
 
 impl<V: Vector> Totals<V> {
     #[inline(always)]
     fn new() -> Self {
-        Self([(Checksum::new(), Squares::new()), (Checksum::new(), Squares::new())])
+        Self(Checksum::new(), Squares::new())
     }
 
+    /// Returns the row.
     #[inline(always)]
-    fn add(&mut self, residual: Row<V>, recent: Row<V>) {
-        unrolled!(|account in 0, 1| {
-            self.0[account].0.add([residual, recent][account]);
-            self.0[account].1.add([residual, recent][account]);
-        });
+    fn add(&mut self, row: Row<V>) -> Row<V> {
+        self.0.add(row);
+        self.1.add(row);
+        row
     }
+}
 
-    #[inline(always)]
-    fn finish(self, run: &Run, window: Window, balances: &Balances) -> Reading {
-        let (Self([residual, recent]), number) = (self, 2 * run.place_of(&window));
-        Reading {
-            checksum: residual.0.finish(number).wrapping_add(recent.0.finish(number + 1)),
-            residual_energy: residual.1.energy_of(&balances.residual[..ACROSS * window.height]),
-            recent_energy: recent.1.total(),
-        }
+#[inline(always)]
+fn finish<V: Vector>(
+    [residual, recent]: [Totals<V>; 2],
+    run: &Run,
+    window: Window,
+    balances: &Balances,
+) -> Reading {
+    let number = 2 * run.place_of(&window);
+    Reading {
+        checksum: residual.0.finish(number).wrapping_add(recent.0.finish(number + 1)),
+        residual_energy: residual.1.energy_of(&balances.residual[..ACROSS * window.height]),
+        recent_energy: recent.1.total(),
     }
 }
 

@@ -66,6 +66,7 @@ impl Kernel for Tiles<'_, '_> {
                 }
                 continue;
             };
+            codec.unpack::<V>(bytes, work);
             let write = inlined!(|row, sums| sink.write::<V>(window.row(row), sums));
             energy += codec.expand(bytes, window.height, (work, &mut nothing), write);
         }

@@ -62,9 +62,10 @@ impl Grid {
         f32::from(self.levels - 1) / 2.0
     }
 
-    /// Packs `values`, which have this `energy`. Gives their dot product with their levels.
+    /// Packs `values`, which have this `energy`. Gives their dot product with their levels, and
+    /// leaves those in their place, as [`Grid::unpack`] would give them.
     #[inline(always)]
-    pub fn quantize<V: Vector>(&self, values: &[Line], energy: f32, packed: &mut [u8]) -> f32 {
+    pub fn quantize<V: Vector>(&self, values: &mut [Line], energy: f32, packed: &mut [u8]) -> f32 {
         V::call(inlined!(move || {
             let inverse = ((values.len() * LANES) as f32 / energy).sqrt() / self.spacing;
             let [inverse, top, most, rounder, zero] =
@@ -72,10 +73,11 @@ impl Grid {
                     .map(inlined!(|x| V::splat(x)));
             let (mut overlaps, mut strings) = ([zero; 2], Packer::<V>::new(packed, self.bits));
             // Gives the code plus `ROUNDER`.
-            let mut quantize = inlined!(|Line(values): &Line| {
-                let values = V::load(values);
+            let mut quantize = inlined!(|line: &mut Line| {
+                let values = V::load(&line.0);
                 let rounded = values.mul_add(inverse, top).clamp(zero, most).add(rounder);
                 let level = rounded.sub(rounder).sub(top);
+                line.0 = level.to_array();
                 overlaps = [overlaps[1], level.mul_add(values, overlaps[0])];
                 rounded
             });
@@ -84,9 +86,9 @@ impl Grid {
                     strings.push(quantize(line));
                 }
             } else {
-                for lines in values.chunks(self.digits) {
+                for lines in values.chunks_mut(self.digits) {
                     let (mut symbol, base) = (zero, V::splat(self.levels.into()));
-                    for line in lines.iter().rev() {
+                    for line in lines.iter_mut().rev() {
                         symbol = symbol.mul_add(base, quantize(line).sub(rounder));
                     }
                     strings.push(symbol.add(rounder));

@@ -83,6 +83,7 @@ fn add_up<V: Vector>(
     let Scratch { input, work, .. } = &mut *job.scratch;
     for child in job.children.iter_mut() {
         if let Some((codec, bytes)) = child.tile((job.run, &window), full) {
+            codec.unpack::<V>(bytes, work);
             let energy = V::call(inlined!(|| {
                 let add = inlined!(|row, values| add_to::<V>(input, row, values));
                 codec.expand(bytes, codec.mask.height(), (work, ahead), add)

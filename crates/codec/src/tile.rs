@@ -88,12 +88,21 @@ impl<'a> TileCodec<'a> {
         rotate::<V, false, N>(values, vectors, self.key, ahead);
         let (scales, packed) = bytes[header::LEN..].split_at_mut(self.scaled.len());
         codes.write(self.scaled, scales);
-        let overlap = self.grid.quantize::<V>(&values[..vectors], energy, packed);
+        let overlap = self.grid.quantize::<V>(&mut values[..vectors], energy, packed);
         // With this factor the result is right on average, and its error is only noise.
         header::write(size * f64::from(energy / overlap), self.key.draw(u64::MAX), bytes);
     }
 
-    /// Gives `each` of the first `height` rows that `bytes` decode to. Returns their energy.
+    /// Leaves the levels of a tile in `work`, as [`TileCodec::compress`] does.
+    #[inline(always)]
+    pub fn unpack<V: Vector>(&self, bytes: &[u8], work: &mut Work) {
+        let values = if self.mask.is_prefix { &mut work.tile } else { &mut work.gathered };
+        let packed = &bytes[header::LEN + self.scaled.len()..];
+        self.grid.unpack::<V>(packed, &mut values[..self.mask.vectors()]);
+    }
+
+    /// Gives `each` of the first `height` rows that `bytes` decode to, once `work` holds their levels.
+    /// Returns their energy.
     #[inline(always)]
     pub fn expand<V: Vector, const N: usize>(
         &self,
@@ -102,10 +111,8 @@ impl<'a> TileCodec<'a> {
         (work, ahead): (&mut Work, &mut Ahead<N>),
         mut each: impl FnMut(usize, Row<V>),
     ) -> f64 {
-        let (scales, packed) = bytes[header::LEN..].split_at(self.scaled.len());
         let values = if self.mask.is_prefix { &mut work.tile } else { &mut work.gathered };
-        let vectors = self.mask.vectors();
-        self.grid.unpack::<V>(packed, &mut values[..vectors]);
+        let (scales, vectors) = (&bytes[header::LEN..][..self.scaled.len()], self.mask.vectors());
         rotate::<V, true, N>(values, vectors, self.key, ahead);
         if !self.mask.is_prefix {
             self.mask.scatter::<V>(&work.gathered, &mut work.tile);

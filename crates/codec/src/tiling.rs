@@ -60,6 +60,11 @@ impl Tiling {
         self.rows * self.columns
     }
 
+    /// How many tiles ahead a pass that does little arithmetic should ask for its values.
+    pub fn tiles_ahead(self) -> usize {
+        if self == Self::PLAIN { 4 } else { 1 }
+    }
+
     /// The tiles of so many values, which begin with a block.
     pub fn windows(self, values: usize) -> Windows {
         Windows { tiling: self, values, block_start: 0, column: 0 }

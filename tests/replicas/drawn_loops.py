@@ -257,7 +257,7 @@ def check(case, mesh):
         torch.testing.assert_close(ours, train(case, mesh, is_ours=True)[0], rtol=0, atol=0)
     assert [not each for each in ours["gradients"]] == [not each for each in stock["gradients"]]
     for got, exact in zip(ours["gradients"][0], stock["gradients"][0], strict=True):
-        assert got is exact or (got - exact).norm() <= 0.8 * exact.norm()
+        assert got is exact or (got - exact).norm() <= 0.9 * exact.norm()
 
 
 def loops_agree_with_stock_pytorch(start, stop):

@@ -12,6 +12,8 @@ from support import needs_root
 
 RINGSUM = [sys.executable, "-m", "ringsum"]
 BRIEF = ["--values=1e6", "--bits=2", "--warmup=1", "--steps=3"]
+MOST_WITH_A_TABLE = 18
+"""2 bits give under 16x, but the idle rows of the speech model's table cost nothing."""
 
 
 def bench(*options, launcher=()):
@@ -48,7 +50,7 @@ def test_a_streamed_step_is_right_and_its_trace_shows_every_worker(tmp_path):
 def test_a_step_through_data_parallel_is_compressed_and_right(model):
     (result,) = bench("-n2", "--backend=torch", "--backward=0.05", *model)
     assert result["wrong"] == 0
-    assert 12 < result["compression"] < 16
+    assert 12 < result["compression"] < MOST_WITH_A_TABLE
     assert 0.01 < result["error"] < 1
 
 
@@ -56,7 +58,7 @@ def test_a_step_through_job_sleeps_for_all_its_micro_batches_and_is_right():
     options = "--forward=0.1", "--backward=0.2", "--micro-batches=4"
     (result,) = bench("-n2", "--backend=job", *options)
     assert result["wrong"] == 0 and min(result["step_seconds"]) > 0
-    assert 12 < result["compression"] < 16
+    assert 12 < result["compression"] < MOST_WITH_A_TABLE
 
 
 def test_workers_of_a_fleet_find_one_another_and_just_one_reports():

@@ -314,3 +314,21 @@ def test_equal_values_that_workers_put_in_unlike_places_are_averaged(job, wrap):
 
     assert_identical(gradients := job.each(range(2), run))
     assert gradients[0][8, 0] == pytest.approx(512, abs=1)
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_the_first_plain_step_of_a_script_that_keeps_discarding_gets_no_residual(wrap, flushes):
+    kept, cleared = module = nn.ModuleList(nn.Linear(WIDTH, WIDTH, bias=False) for _ in range(2))
+    optimizers = [torch.optim.SGD(each.parameters(), 0) for each in module]
+    model, errors = wrap(module, optimizers), []
+    for step in model.steps(8):
+        loss = (kept(batch(step)) + cleared(batch(step))).square().mean()
+        (exact,) = torch.autograd.grad(loss, kept.weight, retain_graph=True)
+        loss.backward()
+        errors.append(float((kept.weight.grad - exact).norm() / exact.norm()))
+        for optimizer in optimizers[: 1 if step > 1 else 2]:
+            optimizer.step()
+        model.zero_grad()
+        if flushes:
+            model.flush()
+    assert min(errors[:5]) > 0.01 and max(errors[5:]) < 1e-6 and model.ring.write_offs

@@ -66,8 +66,8 @@ def each_process_encodes_a_share_and_the_bits_are_those_of_one(layout):
     few, many = train("few", 1), train("many", 4)
     assert many.pop("sent") == pytest.approx(few.pop("sent"), rel=0.02)
     assert all(each.any() for each in few.values())
-    # Each shard has a fingerprint, which moves the blocks and so their rotations. With what is owed,
-    # the weights are still the same.
+    # Each shard has a fingerprint, which moves the blocks and so their rotations. With what is
+    # owed, the weights are still the same.
     for saved in (few, many) if layout == "sharded" else ():
         for at in range(len(shapes)):
             saved[f"module.weights.{at}"] -= saved.pop(f"{at}:weights.{at}") / 2

@@ -157,24 +157,30 @@ class Ring:
         if is_wanted:
             self.request_owed_round()
         if is_made := is_wanted or self.is_owed_round_next:
+            self.prepare_plain_step()
             self._rounds.unseen.make()
         return is_made
 
-    def make_step_plain(self, *, and_the_next: bool) -> None:
-        """In lockstep, all have the next step travel as float32, and so leave no residual.
+    def request_plain_step(self) -> None:
+        """In lockstep: has the step after next travel as float32. One request is enough."""
+        self._rounds.unseen.request_plain(self.next_step + 1, self._core.next_step() + 1)
 
-        It must deliver none either, so any that there are go, aloud.
+    @property
+    def is_plain_step_next(self) -> bool:
+        return self._core.is_flush_next() and not self.is_owed_round_next
+
+    def prepare_plain_step(self, *, asks: bool = False) -> None:
+        """All call it before each step. A plain one would deliver the residuals, so they go, aloud.
+
+        If all give `asks`, they first agree that the next step is plain.
         """
-        core, state = self._core, self.state_dict()
-        if not core.is_flush_next():
-            if not state["exact"] or any(each.any() for each in state.get("owed", {}).values()):
-                if not core.next_step():  # Only a step can be discarded.
-                    self._rounds.unseen.make()
-                self.discard(self.next_step - 1)
-            core.request_flush(None)
+        if asks and not self.is_plain_step_next:
+            self._rounds.unseen.request_plain(self.next_step, self._core.next_step() + 1)
             self._rounds.unseen.make()
-        if and_the_next:
-            core.request_flush(core.next_step() + 1)
+        if self.is_plain_step_next:
+            state = self.state_dict()
+            if not state["exact"] or any(each.any() for each in state.get("owed", {}).values()):
+                self.discard(self.next_step - 1)
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
         """Says that the model has made so many steps, as after a resume. Call it between steps.

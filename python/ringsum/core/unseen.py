@@ -15,6 +15,12 @@ class Unseen:
         """How many there have been, but for refusals."""
         self._flushes: set[int] = set()
         """The caller's steps that an owed round is to follow."""
+        self._plain: int | None = None
+        """The last of the caller's steps that this worker has asked to travel as float32."""
+
+    def request_plain(self, step: int, rings_step: int) -> None:
+        self._plain = step
+        self._handle.core.request_flush(rings_step)
 
     def flush_after(self, step: int) -> None:
         self._flushes.add(step)
@@ -33,6 +39,8 @@ class Unseen:
             first, model_step = core.next_step(), core.model_step()
             core.number(model_step, "saving")
             while True:
+                if self._plain == first - self.steps:  # This round takes that step's number.
+                    core.request_flush(core.next_step() + 1)
                 core.begin()
                 core.finish()
                 core.unclaimed = None

@@ -21,6 +21,7 @@ _CHANGING = (
     "write_offs",
     "schedule",
     "is_owed_round_next",
+    "is_plain_step_next",
 )
 T = TypeVar("T")
 
@@ -31,6 +32,7 @@ class SharedRing:
     lockstep, behind, is_sitting_out, joined_late = True, 0, False, False
     name: str
     is_owed_round_next: bool
+    is_plain_step_next: bool
     shapes: dict[str, tuple[int, ...]]
     members: tuple[str, ...]
     members_by_rank: tuple[str, ...]
@@ -69,8 +71,13 @@ class SharedRing:
         is_due = asks or self.is_owed_round_next
         return is_due and self.call("a flush", lambda _: self.real.make_owed_round(asks=asks))
 
-    def make_step_plain(self, *, and_the_next: bool) -> None:
-        self.call("a plain step", lambda _: self.real.make_step_plain(and_the_next=and_the_next))
+    def request_plain_step(self) -> None:
+        if self.real is not None:
+            self.real.request_plain_step()
+
+    def prepare_plain_step(self, *, asks: bool = False) -> None:
+        if asks or self.is_plain_step_next:
+            self.call("a plain step", lambda _: self.real.prepare_plain_step(asks=asks))
 
     def set_model_step(self, step: int) -> None:
         self.model_step = step

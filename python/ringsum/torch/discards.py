@@ -43,7 +43,7 @@ class Discards:
         """Some optimizer has applied a step. A script may also use `.grad` by hand, unseen."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
-        self._has_warned = False
+        self._resumes_plain = self._has_warned = False
 
     def watch(self, optimizer: Optimizer) -> None:
         """Also after its update, since its closure may have made the step."""
@@ -106,7 +106,7 @@ class Discards:
         return {self._compressed[p] for p in self._unapplied(None)[1]} if self._step else set()
 
     def recent(self) -> list[int]:
-        """For a checkpoint: a zero that earlier releases used, and the last two discards' ages.
+        """For a checkpoint: whether the next step is plain, and the last two discards' ages.
 
         It is empty unless they matter to what follows.
         """
@@ -114,18 +114,22 @@ class Discards:
         if self._step and self.pending():
             last_two = self._latest, self._step.number
         ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in last_two]
-        return [0, *ages] if ages[1] <= _RECENT_STEPS else []
+        is_plain = self._resumes_plain or self._ring.is_plain_step_next
+        return [int(is_plain), *ages] if is_plain or ages[1] <= _RECENT_STEPS else []
 
     def resume(self, recent: Sequence[int]) -> None:
         if recent:
+            self._resumes_plain = bool(recent[0])
             self._earlier, self._latest = (self._ring.next_step - age for age in recent[1:])
 
     def before_pass(self) -> None:
         """While it keeps happening, nothing may be put off at all."""
-        ring, last = self._ring, self._earlier + _RECENT_STEPS
-        if ring.next_step > last:
+        ring = self._ring
+        ring.prepare_plain_step(asks=self._resumes_plain)
+        self._resumes_plain = False
+        if ring.next_step > self._earlier + _RECENT_STEPS:
             return
-        ring.make_step_plain(and_the_next=ring.next_step < last)
+        ring.request_plain_step()
         if not self._has_warned:
             self._has_warned = True
             logger.warning(

@@ -80,7 +80,7 @@ class Accelerator(accelerate.Accelerator):
             for loader in self._loaders:
                 loader.note_sum(self.step % self.gradient_accumulation_steps)
             flushes.before_pass(names["ring"], names["step"])
-            return int(names["step"])
+            return int(names["step"]) - 1
 
         def state_for_a_copy() -> dict[str, Any]:
             """A copy, as for an average of the weights, is a plain DDP with no ring."""

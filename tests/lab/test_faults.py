@@ -71,6 +71,15 @@ def test_faults_among_flushes_and_absent_gradients_lose_nothing(tmp_path: Path) 
     assert any(not step.members for step in verdict.history.steps.values())
 
 
+def test_faults_among_owed_rounds_lose_nothing(tmp_path: Path) -> None:
+    faults = [*["kill-in-flush"] * 4, "pause-in-flush", "kill-at-voted", "leave"]
+    verdict = survive(replace(LOOPBACK, **EVENTFUL, owes=True), faults, tmp_path)
+    assert verdict.history.write_offs == {}
+    assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+    owed = [step for step in verdict.history.steps.values() if "owed" in step.entry]
+    assert len(owed) > 4 and not any(step.members for step in owed)
+
+
 def test_faults_during_rollbacks_deliver_no_residual_to_other_weights(tmp_path: Path) -> None:
     faults = ["rollback", *["kill-in-rollback"] * 4, "pause-in-rollback"]
     history = survive(replace(LOOPBACK, **EVENTFUL), faults, tmp_path).history

@@ -160,6 +160,11 @@ class Ledger:
         """Asserts the bound of docs/conservation.md, for each sampled value."""
         span, sums = self._span, unpack(step.entry["sums"])
         span.drift, span.steps = span.drift + sums, span.steps + 1
+        # An owed round takes its sum out of the residuals, and the next step puts it back.
+        for sign, each in (1, step), (-1, self._history.steps.get(number - 1)):
+            if each and "owed" in each.entry:
+                owed = unpack(each.entry["owed"])
+                span.drift, span.sizes = span.drift + sign * owed, span.sizes + abs(owed)
         for gradient in step.gradients():
             span.drift = span.drift - np.nan_to_num(gradient)
             span.sizes = span.sizes + abs(np.nan_to_num(gradient))

@@ -7,7 +7,7 @@ Every line has a `kind` and a `time`. A worker writes, in the order that they ha
     submit    step, model, tickets, gradient, bad, behind   before the call is made
               and spike, abstains, asks_for_flush, if so  NaN in `gradient` is an absent tensor
     step      number, digest, model, tickets, sums      and members if they changed
-              and skipped, flushed, if so
+              and skipped, flushed, owed, if so         the sum of an owed round, which is flushed
     state     number, digest, exact                     state_dict, after each step
     refusal   step, worker                              BadInput
     aborted, unknown, stale                             StepAborted, OutcomeUnknown, StaleGradient

@@ -46,6 +46,8 @@ class RecordedJob:
     """A worker whose gradients are 30 times the others', and often a second late."""
     flushes: float = 0.0
     """The share of steps in which some worker asks for a flush."""
+    owes: bool = False
+    """Its flushes are owed rounds, as under PyTorch. It can then have no rollback or resume."""
     rollbacks: float = 0.0
     """The share of steps after which all load a recent checkpoint."""
     absences: float = 0.0
@@ -100,7 +102,7 @@ class Scene:
         command += [f"--signals={job.signals}", f"--forks={job.forks}"]
         command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
         command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
-        command += [f"--outlier={job.outlier}"]
+        command += [f"--outlier={job.outlier}", *(["--owes"] if job.owes else [])]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),

@@ -81,6 +81,8 @@ class Model:
         self.step, self.digest = 0, "start"
         self.kept: dict[str, Any] | None = None
         """The checkpoint that a rollback goes to."""
+        self.owes = False
+        """The last step was an owed round."""
 
     def apply(self, outcome: str) -> None:
         self.digest = hashlib.sha1(f"{self.digest} {outcome}".encode()).hexdigest()[:12]
@@ -128,6 +130,8 @@ class Trainer:
             join = partial(ringsum.join, self.shapes, exact=list(_EXACT))
             join = partial(join, save_state=self.save, load_state=self.load)
             self.ring = self.abuse.ring = self.abuse.call(join)
+            if self.options.owes:
+                self.ring.feed_optimizer()
             fork_loaders(self.options.loaders)
             self.observe()
             if checkpoint:  # As scripts do, even when they are restarted long after.
@@ -195,12 +199,14 @@ class Trainer:
         exact = {"tickets": tickets, "stop": stop, "roll back": rolls_back}
         tensors = {key: values for key, values in tensors.items() if not self.lacks(key)}
         tensors |= {key: np.array(values, np.float32) for key, values in exact.items()}
-        abstains = self.lacks("gradient")
+        abstains = self.lacks("gradient") or self.abuse.call(lambda: self.ring.is_owed_round_next)
         bad = not abstains and self.is_our_turn(self.options.bad_input)
         asks_for_flush = self.is_our_turn(self.options.flushes) or any(
             map(self.is_ordered, [Order.FLUSH, Order.SAVE_FLUSHED])
         )
-        if asks_for_flush:
+        if asks_for_flush and self.options.owes:
+            self.abuse.call(self.ring.request_owed_round)
+        elif asks_for_flush:
             self.abuse.call(self.ring.request_flush, self.model.step + 1 - self.launch.first_step)
         self.note(
             "submit",
@@ -311,7 +317,8 @@ class Trainer:
         digest = _digest(outcome.sums, " ".join(outcome.members), stride)
         self.model.step += 1
         self.model.apply(digest)
-        number = self.launch.first_step + outcome.number
+        number, self.model.owes = self.launch.first_step + outcome.number, outcome.is_owed
+        owed = outcome.is_owed and self.sample(self.abuse.call(self.ring.state_dict)["owed"])
         self.note(
             "step",
             number=number,
@@ -319,7 +326,9 @@ class Trainer:
             model=self.model.digest,
             tickets=outcome.sums["tickets"].tolist(),
             sums=self.sample(outcome.sums),
-            **_if_so(skipped=outcome.skipped, flushed=outcome.flushed),
+            **_if_so(
+                skipped=outcome.skipped, flushed=outcome.flushed or outcome.is_owed, owed=owed
+            ),
             **({} if outcome.members == self.members else {"members": outcome.members}),
         )
         self.members = outcome.members
@@ -338,7 +347,8 @@ class Trainer:
     def observe(self) -> None:
         if self.options.light:
             return
-        self.note("residual", **self.look())
+        if not self.model.owes:  # Or it would show a share that no step has taken yet.
+            self.note("residual", **self.look())
         self.tell_write_offs()
 
     def tell_write_offs(self) -> None:
@@ -418,6 +428,7 @@ def main(trainer: type[Trainer] = Trainer) -> None:
     add("--spikes", type=float, default=0.0, help="the share of steps with a huge gradient")
     add("--outlier", help="a worker whose gradients are far larger, and often late")
     add("--flushes", type=float, default=0.0, help="the share of steps that ask for a flush")
+    add("--owes", action="store_true", help="makes each flush an owed round, as under PyTorch")
     add("--rollbacks", type=float, default=0.0, help="the share that end in loading a checkpoint")
     add(
         "--absences", type=float, default=0.0, help="the share that lack each tensor, or a gradient"

@@ -52,12 +52,21 @@ No step's error depends on it, and under PyTorch an owed round levels it. If suc
 
 ## What it costs
 
-MEASURED
+A `Job` of 20 workers with the reference job's ratios: 6e6 values, links of 50 Mbit/s, racks of 16, and 1.5 s of sleep for compute. One worker, in the rack of four, gets SIGTERM.
+Three runs of each build in turn, on a shared machine at a load of 70. A step takes 1.65 s.
+
+| | the others lose | their longest step | the leaver has exited after |
+|---|--:|--:|--:|
+| 366eaa30 | 8.3, 7.5, 7.8 s: **4.6 to 5.0 steps** | 9.2 to 10.0 s | 16.8, 15.9, 16.3 s |
+| the hand-over | -0.3, -0.2, -0.1 s: **nothing measurable** | 1.64 to 1.69 s | 14.5, 14.7, 16.7 s |
+
+The loss is negative since a ring of 19 is 0.02 s a step faster. The wire is idle for most of that job's step. Where it never is, the heirs' links must still carry the residual between them.
 
 ## What went wrong on the way
 
 - **The last leavers stranded one that had left a step before.** They flushed and closed before they had fetched anything. Their flush now waits for the parts, and the heirs tell the leaver themselves, since no further view may come.
-- **A leaver that had voted before it called `leave()` was not counted** by that commit, and the flush of a ring that all leave came a round late. The simulator found it.
+- **The flush of a ring that all leave came a round late**, after the round that counted them. The simulator found it. A roll with no stayer now asks for it.
+- **A damaged residual was lost whole.** The leaver's last step left some chunks unread, so the damage showed only in the hand-over. That step now reads them all.
 - **A refusal counts leavers too.** The checker had assumed that a leaver always relays a step.
 - **"Two steps" is no longer exact.** Two tests stopped stepping after the second, and their leavers waited in vain.
 

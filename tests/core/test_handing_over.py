@@ -10,7 +10,6 @@ import ringsum
 from support import until
 from threaded_job import SHAPES, Job, Tensors, crash, gradient, total
 
-
 MOVES, GAP = 200, 30
 
 

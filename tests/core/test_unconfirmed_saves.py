@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 from ringsum import SaveFailed
 from ringsum.core.awaiting import OwnWriter
 from ringsum.core.saving import Writer
@@ -99,6 +100,13 @@ def test_what_an_unconfirmed_save_removes_stays_hidden_until_the_next_save(job, 
     assert previous(out) == {"2": "2", "log-2": "log"}
 
 
+def test_a_removal_after_an_unconfirmed_save_keeps_the_older_one_too(tmp_path):
+    for name in "12":
+        (writer := Writer("w0")).save(file_of(name), tmp_path / name)
+    writer.remove([tmp_path / "1"])
+    assert contents(tmp_path) == {"2": "2"} and previous(tmp_path) == {"1": "1"}
+
+
 @pytest.mark.parametrize("by", ["check", "ringsum"])
 def test_a_confirmed_save_leaves_nothing_hidden(job, tmp_path, by):
     (out := tmp_path / "out").mkdir()
@@ -114,7 +122,14 @@ def read(path):
     return json.loads(Path(path).read_text())
 
 
-@pytest.mark.parametrize("check", [read, lambda _: False, lambda _: np.ones(2).sum() == 3])
+async def never_run(_):
+    pass
+
+
+@pytest.mark.filterwarnings("ignore:coroutine")
+@pytest.mark.parametrize(
+    "check", [read, never_run, lambda _: False, lambda _: np.False_, lambda _: torch.tensor(False)]
+)
 def test_a_failed_check_fails_the_save_on_all_and_changes_nothing(job, tmp_path, check):
     (out := tmp_path / "out").mkdir()
     (out / "last").write_text("1")

@@ -11,8 +11,6 @@ from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-import numpy as np
-
 from ringsum.core.calls import is_saving
 
 Check = Callable[[str], object]
@@ -35,20 +33,23 @@ def is_confirmable(write: Callable[[str], object], check: Check | None) -> bool:
 
 def fill(write: Callable[[str], object], draft: str) -> Any:
     """Calls a save's function, and waits for what that has left to write in the background."""
-    before = is_saving.set(True)
-    try:
-        value = _awaited(write(draft))
-    finally:
-        is_saving.reset(before)
+    value = _call(write, draft)
     return pickle.loads(pickle.dumps(value)) if type(value) is dict else None
 
 
 def read_back(check: Check | None, draft: str) -> None:
-    verdicts: list[object] = []
-    if check is not None:
-        fill(lambda path: verdicts.append(check(path)), draft)
-    if any(verdict is False or verdict is np.False_ for verdict in verdicts):
+    verdict: Any = None if check is None else _call(check, draft)
+    is_bool = str(getattr(verdict, "dtype", "")).endswith("bool")  # Of NumPy or PyTorch.
+    if verdict is False or (is_bool and not verdict.shape and not verdict):
         raise ValueError("its check returned False")
+
+
+def _call(function: Callable[[str], object], draft: str) -> Any:
+    before = is_saving.set(True)
+    try:
+        return _awaited(function(draft))
+    finally:
+        is_saving.reset(before)
 
 
 def _awaited(value: Any) -> Any:

@@ -122,7 +122,8 @@ class Writer:
         spared = self._last_save if spare_last_save else []
         chosen = [name for name in local_paths(paths) if not _overlaps(Path(name), spared)]
         named = [_entry(Path(name)) for name in chosen]
-        to_keep = {*named} if spared and not self._is_confirmed else set()
+        others = (each for each in named if not _overlaps(each, self._last_save))
+        to_keep = set() if self._is_confirmed else {*others}
         if spared:
             named = of_removed_files(_entry(each).parent for each in (*spared, *named)) + named
         due = [*filter(os.path.lexists, dict.fromkeys([*named, *self._put_off]))]

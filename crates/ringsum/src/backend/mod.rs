@@ -5,6 +5,7 @@ mod debts;
 mod discard;
 mod keeper;
 mod outputs;
+pub(crate) mod owed;
 mod result;
 mod shares;
 #[cfg(test)]

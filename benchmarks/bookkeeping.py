@@ -63,7 +63,7 @@ def time_rounds(data: Data, workers: int) -> float:
 
 
 def shards(count: int) -> Stream:
-    return Stream(range(count), lambda _: torch.arange(1000).split(16), key=list)
+    return Stream(range(count), lambda _: torch.arange(1000).split(16), key=list, min_items=0)
 
 
 if __name__ == "__main__":

@@ -125,9 +125,9 @@ class Drawn(Script):
 
     def data(self):
         if self.listing == "stream":
-            return Stream(self.shards, self.read, key=list, num_workers=self.loaders)
+            return Stream(self.shards, self.read, key=list, min_items=0, num_workers=self.loaders)
         size = 4 if self.listing == "size" else lambda *_: torch.randperm(len(self)).split(4)
-        return Batches(self, size, num_workers=self.loaders)
+        return Batches(self, size, num_workers=self.loaders, ids=range(len(self)))
 
     def shards(self, *_):
         return (8 * torch.randperm(len(self) // 8)).tolist()

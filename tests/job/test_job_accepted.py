@@ -251,7 +251,7 @@ def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch, has_fi
         epochs, micro_batches = None, 1
 
         def data(self):
-            finite = Stream([0], lambda _: torch.arange(8).split(2), key=list)
+            finite = Stream([0], lambda _: torch.arange(8).split(2), key=list, min_items=0)
             return Stream.mix({Stream.endless(self.read, batches=2): self.share, finite: 1})
 
         def read(self, seed):
@@ -260,7 +260,7 @@ def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch, has_fi
 
     launch(variant(Mixed, share=4, steps=8), 1).ends()
     if has_finite_between:
-        finite = Stream([0], lambda _: torch.arange(8).split(2), key=list)
+        finite = Stream([0], lambda _: torch.arange(8).split(2), key=list, min_items=0)
         launch(variant(Mixed, data=lambda _: finite, steps=9), 1, RINGSUM_ACCEPT="data").ends()
     crew = launch(variant(Mixed, share=3, steps=16), 1, RINGSUM_ACCEPT="data").ends()
     old, new = ({e["seed"] for e in crew.events("seed") if e["share"] == each} for each in (4, 3))

@@ -33,7 +33,9 @@ class Carrying(Script):
 
 
 def shards(_):
-    return Stream(range(0, ITEMS, 10), lambda at: torch.arange(at, at + 10).split(2), key=list)
+    return Stream(
+        range(0, ITEMS, 10), lambda at: torch.arange(at, at + 10).split(2), key=list, min_items=0
+    )
 
 
 def carried(crew):

@@ -1,8 +1,6 @@
 """Data and objects that change under a job: it follows them, or refuses."""
 
-import random
 import tempfile
-from collections import UserDict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,10 +9,9 @@ import pytest
 import torch
 from crews import launch, through_a_restart  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, history, variant
-from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
 from ringsum.job.data import Catalogue
-from ringsum.job.sample import Sample
+from ringsum.job.manifest import Manifest
 from ringsum.job.state import State
 from ringsum.torch import Batches, JobError, Stream
 from torch import nn
@@ -34,45 +31,6 @@ class Items:
         return self.item(index)
 
 
-def reading(item, processes=0, **attributes):
-    def data(_):
-        return Batches(Items(item), 4, num_workers=processes)
-
-    return variant(Script, data=data, **attributes)
-
-
-@pytest.mark.parametrize(("processes", "steps"), [(0, 9), (1, 5)], ids=["longer", "finished"])
-def test_other_data_of_the_same_length_is_refused_until_it_is_accepted(launch, processes, steps):
-    launch(reading(lambda index: index, processes, steps=5), 2).ends()
-    other = reading(lambda index: index + 200, processes, steps=steps)
-    assert "RINGSUM_ACCEPT=data.sample" in launch(other, 2).ends(BROKEN, BROKEN).output()
-    launch(variant(other, steps=9), 2, RINGSUM_ACCEPT="data.sample").ends()
-    assert launch(variant(other, steps=11), 1).ends().result()["step"] == 11
-
-
-@pytest.mark.parametrize("kind", ["dataset", "stream"])
-def test_data_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_path, kind):
-    def data(self):
-        rank = int(self.name[1:])
-        if kind == "dataset":
-            return Batches(Items(lambda index: 2 * index + rank), 4)
-        return Stream([0, 80], lambda at: torch.arange(at, at + 80).split(4)[rank::2], key=list)
-
-    crew = launch(variant(Script, data=data), 2)
-    crew.wait_for(lambda: "no part for its rank" in crew.output())
-    assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
-
-
-def test_a_stream_that_keeps_its_ranks_part_is_refused_again_when_torchrun_restarts_it(monkeypatch):
-    def sample(rank):
-        return Sample(Stream([8], lambda size: torch.arange(size).split(2)[rank::2], key=list), [])
-
-    monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
-    sample(0).load_state_dict(sample(0).state_dict())
-    with pytest.raises(JobError, match="no part for its rank"):
-        sample(1).load_state_dict(sample(0).state_dict())
-
-
 def test_items_that_follow_a_state_which_only_the_first_launch_computes_are_not_refused(launch):
     class Normalizing(Script):
         def make_state(self):
@@ -80,7 +38,9 @@ def test_items_that_follow_a_state_which_only_the_first_launch_computes_are_not_
             return super().make_state() | {"shift": self.shift}
 
         def data(self):
-            return Batches(Items(lambda index: index + self.shift), 4, num_workers=1)
+            return Batches(
+                Items(lambda index: index + self.shift), 4, num_workers=1, ids=range(ITEMS)
+            )
 
     launch(variant(Normalizing, steps=3), 1).ends()
     crew = launch(variant(Normalizing, epochs=1), 2).ends()
@@ -95,50 +55,6 @@ def test_a_validation_set_that_is_split_by_rank_is_refused_before_any_step(launc
     crew = launch(variant(Script, add_tasks=add_tasks), 2)
     crew.wait_for(lambda: "the data of valid" in crew.output())
     assert not crew.events("update")
-
-
-def normalized(seed):
-    return nn.functional.layer_norm(torch.randn(9000, generator=torch.manual_seed(seed)), [9000])
-
-
-def flipped(chance):
-    return lambda index: normalized(index).flip([0] * (random.SystemRandom().random() < chance))
-
-
-@pytest.mark.parametrize(
-    ("theirs", "ours"),
-    [
-        (lambda index: np.random.rand(3) + index, None),
-        (lambda index: np.random.default_rng().random(3), None),
-        (flipped(0.5), None),
-        (flipped(0.05), None),
-        (normalized, lambda index: normalized(index) * (1 + 2e-7)),
-        (normalized, lambda index: Path("unmounted").read_text()),
-        (lambda index: (index, "/a"), lambda index: (index, "/b")),
-    ],
-    ids=["seeded", "unseeded", "flips", "rare flips", "rounding", "outage", "paths"],
-)
-def test_the_same_data_is_not_taken_for_other_data(theirs, ours):
-    for _ in range(10):
-        saved = Sample(Batches(Items(theirs), 4), []).state_dict()
-        (sample := Sample(Batches(Items(ours or theirs), 4), [])).load_state_dict(saved)
-        assert sample.state_dict() == saved
-
-
-@pytest.mark.parametrize(
-    ("item", "collate"),
-    [
-        (normalized, default_collate),
-        (str, default_collate),
-        (lambda index: np.full(2, index), lambda items: UserDict(audio=items)),
-    ],
-    ids=["tensors", "text", "objects"],
-)
-def test_other_items_are_told_apart_whatever_they_are_made_of(item, collate):
-    saved = Sample(Batches(Items(item), 4, collate), []).state_dict()
-    ours = Sample(Batches(Items(lambda index: item(index + 1)), 4, collate), [])
-    with pytest.raises(JobError, match="other items"):
-        ours.load_state_dict(saved)
 
 
 class Staged(Script):
@@ -177,7 +93,7 @@ def test_a_shard_that_spans_an_epochs_end_is_not_read_again(launch):
             tempfile.mkdtemp(prefix="opened-", dir=".")
             yield from batches[8:]
 
-        return Stream([0, 40], read, key=list, num_workers=2)
+        return Stream([0, 40], read, key=list, min_items=0, num_workers=2)
 
     crew = launch(variant(Script, data=data, options={"straggler_wait": float("inf")}), 1).ends()
     check_each_item_once(crew, 3)
@@ -273,7 +189,7 @@ def test_a_change_to_any_one_value_in_memory_is_found(kind, dtype):
         ours, theirs = (Batches(CONTAINERS[kind](each), 4, list) for each in (values, first))
         assert ours.sources[0].is_known
         try:
-            Sample(ours, []).load_state_dict(Sample(theirs, []).state_dict())
+            Manifest(ours, []).load_state_dict(Manifest(theirs, []).state_dict())
         except JobError:
             return False
         return ours.sources[0].facts == theirs.sources[0].facts
@@ -289,10 +205,10 @@ def test_a_change_to_any_one_value_in_memory_is_found(kind, dtype):
 def test_large_floats_hide_no_change_to_small_ones(large):
     values = torch.randn(5000, 7, generator=torch.manual_seed(0))
     values[:, 0] = large
-    saved = Sample(Batches(values, 4), []).state_dict()
+    saved = Manifest(Batches(values, 4), []).state_dict()
     values[1234, 3] += 0.01
     with pytest.raises(JobError, match="other items"):
-        Sample(Batches(values, 4), []).load_state_dict(saved)
+        Manifest(Batches(values, 4), []).load_state_dict(saved)
 
 
 def test_a_resume_refuses_one_changed_float_and_goes_on_aloud_after_other_rounding(launch):
@@ -309,8 +225,8 @@ def test_a_resume_refuses_one_changed_float_and_goes_on_aloud_after_other_roundi
     rounded = launch(script(lambda values: values.mul_(3).add_(1).sub_(1).div_(3), 5), 2).ends()
     assert "only by rounding" in rounded.output()
     changed = script(lambda values: values[101, 2001].add_(0.01), 7)
-    assert "RINGSUM_ACCEPT=data.sample" in launch(changed, 1).ends(BROKEN).output()
-    launch(changed, 1, RINGSUM_ACCEPT="data.sample").ends()
+    assert "RINGSUM_ACCEPT=data.values" in launch(changed, 1).ends(BROKEN).output()
+    launch(changed, 1, RINGSUM_ACCEPT="data.values").ends()
     assert "version=" not in launch(variant(changed, steps=9), 1).ends().output()
 
 
@@ -321,8 +237,8 @@ def test_a_change_to_any_one_batch_duration_or_shard_is_found():
             Batches(range(9), lambda *_: [[each] for each in numbers]),
             Batches(range(9), lambda *_: np.array(numbers)[:, None]),
             Batches.by_duration(range(3000), numbers, 50.0),
-            Stream(lambda *_: numbers, range, key=int),
-            Stream([Cut("a", each) for each in numbers], range, key=int),
+            Stream(lambda *_: numbers, range, key=int, min_items=0),
+            Stream([Cut("a", each) for each in numbers], range, key=int, min_items=0),
         )
         return [Catalogue(each, 0, "train", is_training=True).fingerprint() for each in kinds]
 
@@ -331,13 +247,19 @@ def test_a_change_to_any_one_batch_duration_or_shard_is_found():
 
 
 def test_a_version_may_be_a_numpy_number():
-    given, plain = (Batches(Items(), 4, version=each) for each in (np.int64(3), 3))
+    given, plain = (
+        Batches(Items(), 4, version=each, ids=range(ITEMS)) for each in (np.int64(3), 3)
+    )
     assert repr(given.sources[0].facts) == repr(plain.sources[0].facts)
 
 
 def test_data_in_files_is_known_by_its_version_and_a_resume_without_one_says_so(launch):
     def script(version, steps):
-        return variant(Script, data=lambda _: Batches(Items(), 4, version=version), steps=steps)
+        return variant(
+            Script,
+            data=lambda _: Batches(Items(), 4, version=version, ids=range(ITEMS)),
+            steps=steps,
+        )
 
     assert "version=" not in launch(script(None, 2), 1).ends().output()
     assert launch(script(None, 4), 1).ends().output().count("a version=") == 1

@@ -8,7 +8,6 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, counts, variant
-from open_bugs import given, is_open
 from ringsum.core.errors import BROKEN
 from ringsum.torch import Batches, Stream
 
@@ -26,7 +25,7 @@ class Growing(Script):
         return index
 
     def data(self):
-        return Batches(self, 4)
+        return Batches(self, 4, ids=range(len(self)))
 
     def grow(self, *_):
         self.state["curriculum"]["items"] += 16
@@ -37,12 +36,12 @@ def growing_in_a_task(script):
 
 
 def growing_after_a_score(script):
-    valid = Batches(script, 4)
+    valid = Batches(script, 4, ids=range(len(script)))
     script.job.evaluate("valid", lambda x: {"items": len(x)}, valid, then=script.grow, epochs=1)
 
 
 def listed_by_a_function(script):
-    return Batches(script, lambda *_: torch.randperm(len(script)).split(4))
+    return Batches(script, lambda *_: torch.randperm(len(script)).split(4), ids=range(len(script)))
 
 
 def once_each(*sizes):
@@ -85,7 +84,7 @@ def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launc
             return super().make_state() | {"ends": []}
 
         def data(self):
-            return Stream([0], in_pairs, key=list)
+            return Stream([0], in_pairs, key=list, min_items=0)
 
         def add_tasks(self):
             def note(*_):
@@ -104,7 +103,7 @@ def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launc
 def test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left(launch, add_tasks, pauses):
     def data(self):
         order = (lambda shards: random.sample(shards, len(shards))) if pauses else (lambda x: x)
-        return Stream(lambda *_: order(range(0, len(self), 8)), in_pairs, key=list)
+        return Stream(lambda *_: order(range(0, len(self), 8)), in_pairs, key=list, min_items=0)
 
     script = variant(Growing, add_tasks=add_tasks, data=data)
     for steps in pauses:
@@ -112,14 +111,12 @@ def test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left(launch, ad
     assert counts(launch(script, 2).ends()) == once_each(32, 48, 64)
 
 
-@is_open("a-growing-dataset-is-an-epoch-late")
 def test_a_streams_epoch_lacks_the_shards_that_the_last_ones_tasks_removed(launch):
     def data(self):
-        return Stream(lambda *_: range(len(self), 80, 8), in_pairs, key=list)
+        return Stream(lambda *_: range(len(self), 80, 8), in_pairs, key=list, min_items=0)
 
-    crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 1)
-    given(crew.codes() == [0], crew.output())
-    assert (1, 32) not in counts(crew)
+    crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 2).ends()
+    assert counts(crew) == {(at, item): 1 for at in range(3) for item in range(32 + 16 * at, 80)}
 
 
 @pytest.mark.parametrize(("most", "code"), [(8, 0), (2, BROKEN)])
@@ -128,7 +125,9 @@ def test_a_mix_may_lose_max_dropped_in_each_of_the_jobs_epochs(launch, most, cod
         epochs, options = 5, {"max_dropped": most}
 
         def data(self):
-            large, small = (Stream(each, in_pairs, key=list) for each in (range(0, 32, 8), [100]))
+            large, small = (
+                Stream(each, in_pairs, key=list, min_items=0) for each in (range(0, 32, 8), [100])
+            )
             return Stream.mix({large: 1, small: 1})
 
         def loss(self, items):
@@ -152,7 +151,9 @@ def test_a_shard_that_arrives_in_a_streams_folder_counts_in_a_later_epoch(launch
         epochs = 4
 
         def data(self):
-            return Stream(lambda *_: range(0, 64 + 8 * self.has_arrived, 8), in_pairs, key=list)
+            return Stream(
+                lambda *_: range(0, 64 + 8 * self.has_arrived, 8), in_pairs, key=list, min_items=0
+            )
 
         @property
         def has_arrived(self):
@@ -172,10 +173,10 @@ def test_shards_that_cannot_be_compared_count_once_though_a_task_adds_some(launc
         def shards(*_):
             return [partial(in_pairs, 8 * int(at)) for at in torch.randperm(len(self) // 8)]
 
-        return Stream(shards, lambda shard: shard(), key=list)
+        return Stream(shards, lambda shard: shard(), key=list, min_items=0)
 
     counted = counts(launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 1).ends())
-    assert {*counted.values()} == {1} and counted.keys() >= once_each(32, 32, 32).keys()
+    assert counted == once_each(32, 48, 64)
 
 
 def test_a_task_may_stop_the_job_and_leave_no_shards_to_list(launch):
@@ -184,6 +185,8 @@ def test_a_task_may_stop_the_job_and_leave_no_shards_to_list(launch):
             self.job.every(lambda: (self.grow(), self.job.stop()), epochs=1)
 
         def data(self):
-            return Stream(lambda *_: {32: range(0, 32, 8)}[len(self)], in_pairs, key=list)
+            return Stream(
+                lambda *_: {32: range(0, 32, 8)}[len(self)], in_pairs, key=list, min_items=0
+            )
 
     assert launch(Finishing, 1).ends().result()["curriculum"] == {"items": 48}

@@ -34,12 +34,9 @@ class Table:
         draws = {name: ledger.draw(name, *when, is_last) for name in present}
         draws = {name: each for name, each in draws.items() if each[0]}
         ended = np.array([each for _, each in draws.values()])
-        is_skipping = ledger.to_skip
         counted = ledger.count(ledger.seats_of(draws), ended, *when).tolist()
         derived = sorted((ledger.seats[seat], BatchId(*batch)) for seat, *batch in counted)
-        assert is_skipping or derived == sorted(
-            (k, b) for k, (due, _) in draws.items() for b in due
-        )
+        assert derived == sorted((k, b) for k, (due, _) in draws.items() for b in due)
         ledger.seat(crew, present)
         ledger.deal()
         self.step, self.turn = divmod(self.step * self.turns + self.turn + 1, self.turns)
@@ -49,9 +46,11 @@ class Table:
 def data_of(kind, lanes=0):
     if kind == "batches":
         return Batches(range(len(LENGTHS) * 7), 2)
-    stream = Stream(LENGTHS, range, key=int, num_workers=lanes)
+    stream = Stream(LENGTHS, range, key=int, min_items=0, num_workers=lanes)
     return (
-        stream if kind == "stream" else Stream.mix({stream: 3, Stream([4, 2], range, key=int): 1})
+        stream
+        if kind == "stream"
+        else Stream.mix({stream: 3, Stream([4, 2], range, key=int, min_items=0): 1})
     )
 
 
@@ -104,21 +103,24 @@ def test_a_healthy_step_has_the_next_batches_of_its_epoch_at_any_size(workers, d
 @pytest.mark.parametrize("workers", [1, 5, 64])
 def test_sources_mixed_80_to_20_give_that_whatever_their_shards_lengths(workers):
     mixed = Stream.mix(
-        {Stream([1, 2, 3], range, key=int): 80, Stream([500] * 40, range, key=int): 20}
+        {
+            Stream([1, 2, 3], range, key=int, min_items=0): 80,
+            Stream([500] * 40, range, key=int, min_items=0): 20,
+        }
     )
     table, crew = Table(mixed, epochs=None), [f"w{rank}" for rank in range(workers)]
     batches = [batch for _ in range(2 + 500 // workers) for batch in table.play(crew, crew)]
     assert np.mean([batch.unit % 2 == 0 for batch in batches]) == pytest.approx(0.8, abs=0.01)
 
 
-@pytest.mark.parametrize("kind", ["batches", "stream"])
-def test_a_rollback_skips_exactly_as_many_batches_as_it_was_asked_to(kind):
-    table, crew, skipped, rest = Table(data_of(kind), turns=2, epochs=1), ["a", "b", "c"], [], []
+def test_a_rollback_skips_exactly_as_many_batches_as_it_was_asked_to():
+    table, crew, rest = Table(data_of("batches"), turns=2, epochs=1), ["a", "b", "c"], []
+    table.play(crew, crew)
     table.ledger.to_skip = 17
+    table.ledger.skip_indexed()
     while table.ledger.epoch < 1:
-        (skipped if table.ledger.to_skip else rest).extend(table.play(crew, crew))
-    assert len(skipped) == 17 and not set(skipped) & set(rest)
-    assert len(rest) == 2 * ((39 if kind == "batches" else sum(LENGTHS)) - 17)
+        rest += table.play(crew, crew)
+    assert len(rest) == 2 * len(set(rest)) == 2 * (39 - 17)
 
 
 @pytest.mark.parametrize("size", [1, 2, 1000, 65_537, 300_007])
@@ -170,9 +172,12 @@ def test_an_epoch_of_thirty_million_utterances_starts_within_a_second():
         (lambda: Batches([1], 0), "at least 1"),
         (lambda: Batches.by_duration([1, 2], [3.0, 50.0], 40), "max_duration"),
         (lambda: Stream("shards-{0..9}.tar", iter), "a list of shards"),
-        (lambda: Stream.mix({Stream([1], range, key=int): 0}), "above 0"),
+        (lambda: Stream.mix({Stream([1], range, key=int, min_items=0): 0}), "above 0"),
         (lambda: Stream([1], range), "key=lambda"),
-        (lambda: Table(Stream([], range, key=int)).catalogue.fingerprint(), "is empty"),
+        (
+            lambda: Table(Stream([], range, key=int, min_items=0)).catalogue.fingerprint(),
+            "is empty",
+        ),
         (lambda: Table([1, 2]), "Give Batches"),
     ],
 )

@@ -15,7 +15,6 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once
-from open_bugs import is_open
 from ringsum.core.errors import LOST
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.loaders import Loaders
@@ -27,7 +26,11 @@ FIRST = BatchId(0, 0, 0)
 
 
 def loaders_of(item):
-    loaders = Loaders(Catalogue(Batches(Items(item), 1, num_workers=1), 0, "", is_training=False))
+    loaders = Loaders(
+        Catalogue(
+            Batches(Items(item), 1, num_workers=1, ids=range(ITEMS)), 0, "", is_training=False
+        )
+    )
     loaders.renew("an epoch", keeps_shards=False)
     return closing(loaders)
 
@@ -59,8 +62,12 @@ def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, h
             if handler != "the job's":
                 signal.signal(sent, lambda *_: self.job.request("pause"))
             if kind == "batches":
-                return Batches(range(20), 1, lambda some: self.decode(*some), version=1)
-            return Stream([0], lambda _: map(self.decode, range(20)), key=lambda batch: batch[0])
+                return Batches(
+                    range(20), 1, lambda some: self.decode(*some), version=1, ids=range(20)
+                )
+            return Stream(
+                [0], lambda _: map(self.decode, range(20)), key=lambda batch: batch[0], min_items=0
+            )
 
         def decode(self, number):
             fault = f"kill -{sent:d} $PPID $$;" if self.job.step > 2 and self.once("signal") else ""
@@ -72,7 +79,6 @@ def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, h
     check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))
 
 
-@pytest.mark.xfail(strict=True, reason="it inherits that a loader process ignores SIGTERM")
 def test_a_program_that_a_loader_process_starts_is_ended_by_sigterm():
     def decode(_):
         with subprocess.Popen(["sleep", "10"]) as decoder:
@@ -130,7 +136,7 @@ def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, proce
 
         def data(self):
             self.worker = os.getpid()
-            return Stream([0], self.read, key=list, num_workers=processes)
+            return Stream([0], self.read, key=list, min_items=0, num_workers=processes)
 
         def read(self, _):
             heed = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)
@@ -161,7 +167,7 @@ def test_a_loader_process_may_ask_the_job_to_stop(launch):
     assert launch(Asking, 1).ends().result()["step"] == 1
 
 
-def test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share(launch):
+def test_a_launch_opens_no_file_that_loader_processes_would_share(launch):
     class Lazy(Script):
         steps, opener = 2, None
 
@@ -171,10 +177,15 @@ def test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share(l
             return index
 
         def data(self):
-            return Batches(Items(self.item), 4, num_workers=2)
+            return Batches(Items(self.item), 4, num_workers=2, ids=range(ITEMS))
 
         def add_tasks(self):
-            self.job.evaluate("valid", lambda _: {"n": 1}, Batches(Items(self.item), 50), steps=2)
+            self.job.evaluate(
+                "valid",
+                lambda _: {"n": 1},
+                Batches(Items(self.item), 50, ids=range(ITEMS)),
+                steps=2,
+            )
 
     crew = launch(Lazy, 1)
     crew.wait_for(lambda: "has failed" in crew.output() or crew.events("update"))
@@ -186,7 +197,7 @@ def test_an_evaluation_without_loaders_keeps_its_open_file_to_itself(launch, tmp
         steps = 2
 
         def data(self):
-            return Batches(Items(), 4, num_workers=1)
+            return Batches(Items(), 4, num_workers=1, ids=range(ITEMS))
 
         def is_right(self, index):
             self.records.seek(1 + 256 * index)
@@ -195,7 +206,7 @@ def test_an_evaluation_without_loaders_keeps_its_open_file_to_itself(launch, tmp
         def add_tasks(self):
             self.records = Path("records").open("rb", buffering=4096)  # noqa: SIM115
             assert self.records.read(1) == b"#"
-            valid = Batches(Items(self.is_right), 50)
+            valid = Batches(Items(self.is_right), 50, ids=range(ITEMS))
             self.job.evaluate("valid", lambda right: {"right": right.sum()}, valid, steps=2)
 
     (tmp_path / "records").write_bytes(b"#" + b"".join(bytes([at]) * 256 for at in range(ITEMS)))
@@ -210,22 +221,21 @@ def signal_all_of(worker):
         each.terminate()
 
 
-def test_a_signal_to_all_processes_spares_a_loaders_pool(launch):
+def test_a_signal_to_all_processes_costs_no_item_that_a_loaders_pool_was_reading(launch):
     class Pooling(Script):
         epochs = 1
 
         def data(self):
-            return Stream([0], self.read, key=list, num_workers=1)
+            return Stream([0], self.read, key=list, min_items=0, num_workers=1)
 
         def read(self, _):
             for batch in torch.arange(40).split(2):
                 if 10 in batch and self.once("signal"):
                     with closing(multiprocessing.get_context("fork").Pool(1)) as pool:
                         pool.apply_async(signal_all_of, [os.getppid()]).get(20)
-                    Path("answered").touch()
                 yield batch
 
-    assert (launch(Pooling, 1).ends(LOST).folder / "answered").exists()
+    launch(Pooling, 1).ends(LOST)
     check_each_item_once(launch(Pooling, 1).ends(), 1, range(40))
 
 
@@ -235,7 +245,7 @@ def test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short(tmp_path):
         subprocess.run(f"echo 1 > item; {once}; echo 2 >> item", shell=True, cwd=tmp_path)
         yield (tmp_path / "item").read_text().split()
 
-    data = Stream([0], read, key=list, num_workers=1)
+    data = Stream([0], read, key=list, min_items=0, num_workers=1)
     with closing(Loaders(Catalogue(data, 0, "", is_training=False))) as loaders:
         loaders.renew("an epoch", keeps_shards=False)
         assert loaders.get(FIRST).batch() == ["1", "2"]
@@ -244,7 +254,7 @@ def test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short(tmp_path):
 def test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder(launch):
     class Hanging(Script):
         def data(self):
-            return Stream([0], self.read, key=list, num_workers=1)
+            return Stream([0], self.read, key=list, min_items=0, num_workers=1)
 
         def read(self, _):
             yield from torch.arange(20).split(2)
@@ -267,7 +277,6 @@ def test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder(launch):
             each.kill()
 
 
-@is_open("sigterm-cuts-a-shard-short")
 def test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal(tmp_path):
     def decode(_):
         heed = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)

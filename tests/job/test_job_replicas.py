@@ -103,7 +103,7 @@ class Streamed(OnReplicas):
             items = range(shard, ITEMS, 7)
             yield from torch.tensor(random.sample(items, len(items))).split(4)
 
-        return Stream(range(7), read, key=list)
+        return Stream(range(7), read, key=list, min_items=0)
 
 
 @LAYOUTS

@@ -178,7 +178,7 @@ def test_a_job_whose_few_batches_all_fail_does_not_succeed_untrained(launch):
 
 @pytest.mark.parametrize("end", [{"epochs": 1}, {"epochs": None, "steps": 5}], ids=str)
 def test_a_job_whose_shards_are_all_empty_neither_succeeds_nor_spins(launch, end):
-    script = variant(Script, data=lambda _: Stream([[], [], []], iter, key=str), **end)
+    script = variant(Script, data=lambda _: Stream([[], [], []], iter, key=str, min_items=0), **end)
     assert is_broken(launch(script, 2), "the data yields no batch")
 
 
@@ -243,7 +243,14 @@ def test_a_bad_batch_is_named_and_dropped_and_no_other_is(launch, harm, factor, 
         epochs = 2
 
         def data(self):
-            return Batches(Files(harm), 4, shuffle=False, num_workers=1)
+            return Batches(
+                Files(harm),
+                4,
+                shuffle=False,
+                num_workers=1,
+                ids=range(ITEMS),
+                drop_on=(OSError, ValueError),
+            )
 
         def loss(self, items):
             loss, weight = super().loss(items)
@@ -314,7 +321,7 @@ def test_an_outage_of_the_storage_on_every_worker_is_waited_out_and_costs_no_bat
             return item
 
     def data(_):
-        return Batches(Remote(None), 4, num_workers=processes)
+        return Batches(Remote(None), 4, num_workers=processes, ids=range(ITEMS))
 
     crew = launch(variant(Script, data=data, epochs=None))
     crew.reach(3)

@@ -43,7 +43,7 @@ class Crowded(Script):
 
 
 def shards(count):
-    return Stream(range(count), lambda _: torch.arange(1000).split(16), key=list)
+    return Stream(range(count), lambda _: torch.arange(1000).split(16), key=list, min_items=0)
 
 
 @pytest.mark.parametrize(

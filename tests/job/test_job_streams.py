@@ -40,7 +40,7 @@ def through_a_kill_and_a_resume(launch, data):
 @pytest.mark.parametrize("processes", [0, 2])
 def test_uneven_shards_count_once_through_a_kill_and_a_resume_at_another_size(launch, processes):
     through_a_kill_and_a_resume(
-        launch, lambda: Stream(SHARDS, shuffled, key=list, num_workers=processes)
+        launch, lambda: Stream(SHARDS, shuffled, key=list, min_items=0, num_workers=processes)
     )
 
 
@@ -48,7 +48,9 @@ def test_a_shard_may_be_read_by_a_data_loader_with_processes_of_its_own(launch):
     def read(shard):
         return DataLoader(range(*shard), 4, num_workers=1)
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(SHARDS, read, key=list, num_workers=1))
+    through_a_kill_and_a_resume(
+        launch, lambda: Stream(SHARDS, read, key=list, min_items=0, num_workers=1)
+    )
 
 
 def test_webdataset_shards_count_once(launch, tmp_path):
@@ -65,7 +67,9 @@ def test_webdataset_shards_count_once(launch, tmp_path):
         samples = samples.shuffle(20, seed=random.getrandbits(30)).decode()
         return (torch.tensor(items) for (items,) in samples.to_tuple("cls").batched(4))
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(paths, read, key=list, num_workers=1))
+    through_a_kill_and_a_resume(
+        launch, lambda: Stream(paths, read, key=list, min_items=0, num_workers=1)
+    )
 
 
 def test_lhotse_shards_count_once_though_its_sampler_looks_for_a_rank(launch, tmp_path):
@@ -81,7 +85,9 @@ def test_lhotse_shards_count_once_though_its_sampler_looks_for_a_rank(launch, tm
         sampler = DynamicCutSampler(CutSet.from_file(path), max_cuts=4, shuffle=True, seed=1)
         return (torch.tensor([int(cut.id.split("-")[-1]) for cut in cuts]) for cuts in sampler)
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(list(shards), read, key=list, num_workers=1))
+    through_a_kill_and_a_resume(
+        launch, lambda: Stream(list(shards), read, key=list, min_items=0, num_workers=1)
+    )
 
 
 def test_lhotse_does_not_split_a_shard_by_a_process_group_that_no_variable_names(launch):
@@ -101,7 +107,7 @@ def test_lhotse_does_not_split_a_shard_by_a_process_group_that_no_variable_names
             "world_size": int(os.environ.pop("WORLD_SIZE")),
         }
         torch.distributed.init_process_group("gloo", f"file://{os.getcwd()}/group", **place)
-        return Stream([range(96), range(96, 192)], read, key=list)
+        return Stream([range(96), range(96, 192)], read, key=list, min_items=0)
 
     script = variant(Script, data=data, epochs=1)
     check_each_item_once(launch(script, 2, GLOO_SOCKET_IFNAME="lo").ends(), 1, range(192))
@@ -124,7 +130,10 @@ def test_a_mix_with_an_endless_source_keeps_its_shares_and_repeats_no_batch(laun
 
     def data(_):
         return Stream.mix(
-            {Stream.endless(noise, batches=7): 0.8, Stream(SHARDS, shuffled, key=list): 0.2}
+            {
+                Stream.endless(noise, batches=7): 0.8,
+                Stream(SHARDS, shuffled, key=list, min_items=0): 0.2,
+            }
         )
 
     crew = launch(variant(Script, data=data, faults=KILL, epochs=1)).ends(0, -SIGKILL, 0)
@@ -144,7 +153,8 @@ def test_a_truncated_shard_is_named_and_only_its_rest_is_dropped(launch):
                 raise EOFError("unexpected end of data")
             yield items
 
-    crew = launch(variant(Script, data=lambda _: Stream(SHARDS, read, key=list), epochs=2)).ends()
+    data = Stream(SHARDS, read, key=list, min_items=0, drop_on=EOFError)
+    crew = launch(variant(Script, data=lambda _: data, epochs=2)).ends()
     assert "dropped batch 5 of the shard (0, 50) of train, with the rest" in crew.output()
     check_each_item_once(crew, epochs=2, items=[*range(20), *range(50, ITEMS)])
 
@@ -152,7 +162,7 @@ def test_a_truncated_shard_is_named_and_only_its_rest_is_dropped(launch):
 def test_a_batch_that_work_changes_in_place_is_whole_when_the_work_is_repeated(launch):
     class Careless(Script):
         def data(self):
-            return Stream(SHARDS, shuffled, key=list)
+            return Stream(SHARDS, shuffled, key=list, min_items=0)
 
         def loss(self, items):
             self.job.add(**{f"new at {self.job.step % 3}": 1})  # A new name repeats the work.

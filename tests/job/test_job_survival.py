@@ -165,7 +165,9 @@ def in_pairs(shard):
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_the_rest_of_a_much_longer_shard_is_not_lost_with_its_worker(launch, is_restarted):
     def data(_):
-        return Stream([(0, 120), (120, 140), (140, 161)], in_pairs, key=list, shuffle=False)
+        return Stream(
+            [(0, 120), (120, 140), (140, 161)], in_pairs, key=list, min_items=0, shuffle=False
+        )
 
     model = nn.Linear(8, 4)
     script = variant(Script, data=data, make_model=lambda _: model, epochs=1, micro_batches=1)
@@ -200,7 +202,7 @@ def test_a_batch_that_kills_each_of_its_workers_is_named_and_dropped(launch, kin
         def data(self):
             if kind == "batches":
                 return Batches(range(ITEMS), 2, shuffle=False)
-            return Stream([(0, 60), (60, 120), (120, ITEMS)], in_pairs, key=list)
+            return Stream([(0, 60), (60, 120), (120, ITEMS)], in_pairs, key=list, min_items=0)
 
         def loss(self, items):
             if 41 in items:

@@ -64,7 +64,13 @@ def check_scores(crew, steps):
 
 def in_shards(_):
     shards = [VALID[:70], VALID[70:70], VALID[70:75], VALID[75:]]
-    return Stream(shards, lambda r: torch.tensor(r).split(8) if r else (), key=list, num_workers=1)
+    return Stream(
+        shards,
+        lambda r: torch.tensor(r).split(8) if r else (),
+        key=list,
+        min_items=0,
+        num_workers=1,
+    )
 
 
 @pytest.mark.parametrize("valid", [Evaluating.valid, in_shards])

@@ -28,10 +28,8 @@ fn shape_and_values<'a>(hands: &'a mut Hands<'_>) -> PyResult<([usize; 4], &'a m
 pub struct Turn {
     step: u64,
     draws: usize,
-    /// The first and last optimizer that have the batches. They differ while data is skipped.
-    optimizers: (usize, usize),
-    /// Of all seats together.
-    most_batches: u64,
+    /// The one whose turn it is.
+    optimizer: usize,
     playable_epoch: i64,
     /// None for indexed data.
     lanes: Option<usize>,
@@ -74,23 +72,22 @@ pub fn play_hands<'py>(
     checksums: Option<PyReadonlyArray2<'py, i64>>,
 ) -> PyResult<Bound<'py, PyArray2<i64>>> {
     let ([count, sources, slots, columns], values) = shape_and_values(&mut hands)?;
-    let (seats, most, (first, last)) = (seats.as_slice()?, most.as_slice()?, turn.optimizers);
+    let (seats, most, own) = (seats.as_slice()?, most.as_slice()?, turn.optimizer);
     let ended = ends.extract::<PyReadonlyArray2<'py, bool>>().ok();
     let ended = ended.as_ref().map(|each| each.as_array());
     let checksums = checksums.as_ref().map(|each| each.as_array());
-    let checksums = checksums.filter(|each| first == 0 && !each.is_empty());
+    let checksums = checksums.filter(|each| own == 0 && !each.is_empty());
 
     let position =
         |card: &[i64]| if card[EPOCH] <= turn.playable_epoch { card[columns - 1] } else { NONE };
     let mut next: Vec<i64> = values.chunks_exact(columns).map(position).collect();
     let (mut due, mut due_so_far) = (vec![[NONE; 4]; count * turn.draws], vec![0; count]);
-    let mut left = turn.most_batches;
     for draw in 0..turn.draws {
         let tick = turn.step * turn.draws as u64 + draw as u64;
         for (row, &seat) in seats.iter().enumerate() {
             let hand = (seat - first_seat) as usize;
             let start = (hand * sources + turn.source(seat, tick)) * slots;
-            let may_draw = left > 0 && (draw as i64) < most[hand];
+            let may_draw = (draw as i64) < most[hand];
             let place = match turn.slot(&next[start..][..slots], draw, tick) {
                 Some(slot) if may_draw => start + slot,
                 _ => continue,
@@ -102,9 +99,8 @@ pub fn play_hands<'py>(
                 None => ends.call1((draw, card[EPOCH], card[UNIT], at))?.is_truthy()?,
             };
             next[place] = if is_last { NONE } else { at + 1 };
-            left -= 1;
 
-            if card[POSITIONS + last] != at || (first > 0 && card[POSITIONS + first - 1] <= at) {
+            if card[POSITIONS + own] != at || (own > 0 && card[POSITIONS + own - 1] <= at) {
                 continue;
             }
             if let Some(checksums) = &checksums {
@@ -112,10 +108,8 @@ pub fn play_hands<'py>(
             }
             due[hand * turn.draws + draw] = [seat, card[EPOCH], card[UNIT], at];
             due_so_far[hand] += 1;
-            for position in &mut card[POSITIONS + first..=POSITIONS + last] {
-                *position = (*position).max(at + 1);
-            }
-            if is_last && POSITIONS + last == columns - 1 {
+            card[POSITIONS + own] = at + 1;
+            if is_last && POSITIONS + own == columns - 1 {
                 card.fill(NONE);
             }
         }

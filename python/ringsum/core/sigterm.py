@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 
 
@@ -45,25 +45,6 @@ def catching_first_interrupt(handler: Callable[[], None]) -> Iterator[None]:
     finally:
         if signal.getsignal(signal.SIGINT) is once:
             signal.signal(signal.SIGINT, usual)
-
-
-def ignore_with_children() -> None:
-    """For a loader process. All that it starts inherits this, and so outlives a scheduler's signal.
-
-    They cannot tell that signal from a read's own `terminate()`, which therefore sends SIGKILL.
-    """
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    for name in "kill", "killpg":
-        setattr(os, name, partial(_send, getattr(os, name)))
-
-
-def _send(send: Callable[[int, int], None], process: int, number: int) -> None:
-    if number == signal.SIGTERM:
-        with suppress(OSError), open(f"/proc/{process}/status", "rb") as lines:
-            status = {key: value for key, _, value in (line.partition(b":") for line in lines)}
-            if int(status[b"PPid"]) == os.getpid() and int(status[b"SigIgn"], 16) >> number - 1 & 1:
-                number = signal.SIGKILL
-    send(process, number)
 
 
 def _mask(how: int, *, is_child: bool = False) -> None:

@@ -9,9 +9,18 @@ from numpy.typing import ArrayLike
 from torch.utils.data import IterableDataset, default_collate
 
 from ringsum.job.contents import Contents
-from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
+from ringsum.job.data import (
+    Computed,
+    Data,
+    DropOn,
+    Listing,
+    Source,
+    as_list,
+    digest_of,
+    exceptions,
+    versioned,
+)
 from ringsum.job.errors import JobError, exiting_if_broken, whole
-from ringsum.job.sample import places_to_read
 from ringsum.job.seeds import Permutation
 
 Order = Callable[[int, int], Iterable[Any]]
@@ -27,8 +36,13 @@ class Batches(Data):
         collate: Makes a batch of a list of items.
         shuffle: With a number for `size`. By default training shuffles, and evaluation does not.
         num_workers: How many loader processes read ahead. With 0 the worker itself reads.
-        version: Names the data, as a manifest's hash does. A resume under another is refused.
-            Without it the job compares all the values that lie in memory, but not those in files.
+        ids: A name for each item, such as its utterance's id. By these the job checks that every
+            worker and every launch has the same data. Data that lies in memory needs none.
+        version: Names what the files hold, as their hash does. A resume under another is refused.
+            With it the job compares the `ids`, and not the values that lie in memory.
+        drop_on: Exceptions of a read that mean a corrupt item. Its batch is then dropped. After
+            any other, the read is tried again for ten minutes, and then the job fails.
+        leave_out: The indices of items that are not to be read. Their batches are smaller.
     """
 
     is_indexed = True
@@ -42,7 +56,10 @@ class Batches(Data):
         *,
         shuffle: bool | None = None,
         num_workers: int = 0,
+        ids: Iterable[Any] | None = None,
         version: str | float | None = None,
+        drop_on: DropOn = (),
+        leave_out: Iterable[Any] = (),
     ) -> None:
         is_sized = isinstance(dataset, Sized)
         has_items = hasattr(dataset, "__getitem__") and not isinstance(dataset, IterableDataset)
@@ -61,16 +78,28 @@ class Batches(Data):
             facts["values"] = contents.digest
         if isinstance(size, _Buckets):
             facts["durations"] = size.digest
-        # Items with no array of floats may only be names, of files that `collate` reads.
-        is_all = contents and (contents.first_floats or collate is default_collate)
-        is_compared = is_all and contents and contents.is_whole
-        sample = (
-            [[at] for at in places_to_read(len(dataset))] if is_sized and not is_compared else []
+        if ids is None and not (contents and contents.is_whole):
+            why = "it has a version=" if contents is None else "only its own code can read them"
+            raise JobError(
+                f"the job does not compare the items of this {type(dataset).__name__}, since "
+                f"{why}. Give Batches ids=, with a name for each item, such as its utterance's id "
+                "or its path. By those it checks that every worker has all of the same data"
+            )
+        self._left_out = frozenset(as_list("leave_out", leave_out))
+        if not callable(size) and not all(type(at) is int and at >= 0 for at in self._left_out):
+            raise JobError(
+                "leave_out= takes the items' indices in the dataset, as the job names them"
+            )
+        source = Source(
+            self._list,
+            self._read,
+            facts,
+            ids=None if ids is None else _digest_of_ids(ids, len(dataset) if is_sized else None),
+            drop_on=exceptions(drop_on),
+            contents=contents,
+            dataset=None if callable(size) else dataset,
         )
-        counted = None if callable(size) else dataset
-        self.sources = [
-            Source(self._list, self._read, facts, sample=sample, contents=contents, dataset=counted)
-        ]
+        self.sources = [source]
 
     @classmethod
     @exiting_if_broken()
@@ -82,12 +111,12 @@ class Batches(Data):
         collate: Callable[[list[Any]], Any] = default_collate,
         *,
         buckets: int = 30,
-        num_workers: int = 0,
-        version: str | float | None = None,
+        **options: Any,
     ) -> "Batches":
         """Shuffled batches of items of like duration, each within `max_duration` when padded.
 
         An evaluation's batches keep the dataset's order, so that its lists line up with that.
+        The `options` are those of `Batches`, but for `shuffle`.
         """
         seconds = np.asarray(durations)
         if seconds.shape != (len(dataset),) or not len(seconds):
@@ -98,7 +127,7 @@ class Batches(Data):
                 f"within max_duration={max_duration}. Filter the dataset, or raise that"
             )
         order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
-        return cls(dataset, order, collate, num_workers=num_workers, version=version)
+        return cls(dataset, order, collate, **options)
 
     def _list(self, listing: Listing) -> Iterable[Any]:
         seed, epoch, is_training, length = listing
@@ -115,10 +144,23 @@ class Batches(Data):
 
     def _read(self, indices: Any) -> Iterator[Any]:
         indices = indices.tolist() if hasattr(indices, "tolist") else list(indices)
+        if self._left_out and not (indices := [at for at in indices if at not in self._left_out]):
+            return
         if read_many := getattr(self._dataset, "__getitems__", None):
             yield self._collate(read_many(indices))
         else:
             yield self._collate([self._dataset[index] for index in indices])
+
+
+def _digest_of_ids(ids: Iterable[Any], items: int | None) -> str:
+    names = ids if isinstance(ids, range | np.ndarray) else as_list("ids", ids)
+    if items is not None and len(names) != items:
+        raise JobError(f"ids= has {len(names)} names, and the dataset has {items} items")
+    if not (
+        contents := Contents(names.tolist() if isinstance(names, np.ndarray) else names)
+    ).is_whole:
+        raise JobError("ids= takes strings, paths or numbers, or tuples of those")
+    return contents.digest + contents.bits
 
 
 class _Buckets:

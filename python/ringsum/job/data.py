@@ -2,11 +2,9 @@
 
 import math
 import os
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,6 +16,8 @@ from ringsum.job.seeds import seed_everything
 
 _ALONE = {"RANK": "0", "WORLD_SIZE": "1"}
 _UNITS_COMPARED = 256
+
+DropOn = type[Exception] | Sequence[type[Exception]]
 
 
 class BatchId(NamedTuple):
@@ -36,6 +36,12 @@ class BatchFailed(Exception):
         self.batch, self.why, self.is_unreadable = batch, why.strip(), is_unreadable
         self.is_blameless = False
         """A good batch has failed in its place."""
+        self.may_drop = not is_unreadable
+        """A read may be given up only for an exception that the script has named."""
+
+
+class Unready(BatchFailed):
+    """Nothing has failed, but this worker cannot have the batch in this round."""
 
 
 class Listing(NamedTuple):
@@ -58,8 +64,15 @@ class Source:
     is_endless: bool = False
     key: Callable[[Any], Any] | None = None
     """Names a batch's items, if the order in which they come is to be checked."""
-    sample: Sequence[Any] = ()
-    """Units to read at a launch, where `facts` do not tell other data from this."""
+    ids: str | None = None
+    """The digest of the names that the script gives a dataset's items."""
+    min_items: Callable[[Any], int] | None = None
+    """How many items a shard must yield."""
+    drop_on: tuple[type[Exception], ...] = ()
+    left_out: Collection[Any] = ()
+    """Shards that are not to be read."""
+    is_listed_anew: bool = False
+    """A function of the script's lists each epoch's shards, so a task may change them."""
     contents: Contents | None = None
     """Of a dataset that has no version."""
     dataset: Sized | None = None
@@ -101,11 +114,12 @@ class Catalogue:
                 "Stream(shards, read), so that any worker can read any batch"
             )
         self.data, self.seed, self.name = data, seed, name
-        self._is_training = is_training
+        self.is_training = is_training
         self.items: int | None = None
         """See `Listing`."""
         self.places: dict[tuple[int, int], list[int]] = {}
-        """Of epochs that began with another list: where each of their units is in the new one."""
+        """From a checkpoint of the release that let a task add shards to an epoch under way: where
+        each of that epoch's units is in the list."""
         self._listed: dict[tuple[int, int], Any] = {}
         self._digests: dict[tuple[int, int], str] = {}
 
@@ -117,10 +131,8 @@ class Catalogue:
         place, source = divmod(batch.unit, len(self.data.sources))
         return self._units(source, batch.epoch)[place]
 
-    def as_control(self, batch: BatchId) -> BatchId:
-        """A batch that was good, or the first if the data has since shrunk and so lacks it."""
-        place, source = divmod(batch.unit, len(self.data.sources))
-        return batch if place < self.count(source, batch.epoch) else BatchId(batch.epoch, source, 0)
+    def source(self, batch: BatchId) -> Source:
+        return self.data.sources[batch.unit % len(self.data.sources)]
 
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:
@@ -143,7 +155,7 @@ class Catalogue:
             {**source.facts, "order": self.digest(index, 0), "weight": source.weight}
             for index, source in enumerate(self.data.sources)
         ]
-        if not self._is_training:
+        if not self.is_training:
             self.forget(0)  # An evaluation lists its data as that is when it begins.
         return each[0] if len(each) == 1 else {str(at): facts for at, facts in enumerate(each)}
 
@@ -151,30 +163,6 @@ class Catalogue:
         for key in [key for key in self._listed if key[0] == source and key[1] < before_epoch]:
             del self._listed[key]
             self._digests.pop(key, None)
-
-    def extend(self, source: int, epoch: int) -> bool:
-        """Lists an epoch again, if all its units can be found there. New ones follow those."""
-        try:
-            old, new = self._units(source, epoch), self._list(source, epoch)
-        except JobError:
-            return False  # The task may have ended the job. If not, the next listing raises.
-        if isinstance(new, Computed) or self.data.sources[source].is_endless:
-            return True
-        if (source, epoch) not in self.places and digest_of([*new]) == digest_of([*old]):
-            return True
-        if not Contents([*new, *old]).is_whole:
-            return False
-        places = defaultdict[str, deque[int]](deque)
-        for place, unit in enumerate(new):
-            places[digest_of(unit)].append(place)
-        try:
-            kept = [places[digest_of(unit)].popleft() for unit in old]
-        except IndexError:
-            return False
-        self.places[source, epoch] = kept = kept + sorted(chain(*places.values()))
-        self._listed[source, epoch] = [new[place] for place in kept]
-        self._digests.pop((source, epoch), None)
-        return True
 
     def _units(self, source: int, epoch: int) -> Any:
         if (source, epoch) not in self._listed:
@@ -185,7 +173,7 @@ class Catalogue:
 
     def _list(self, source: int, epoch: int) -> Any:
         seed_everything(self.seed, self.name, epoch)
-        listing = Listing(self.seed, epoch, self._is_training, self.items)
+        listing = Listing(self.seed, epoch, self.is_training, self.items)
         with alone(), blaming(f"the function that lists the data of {self.name}"):
             units = self.data.sources[source].units(listing)
             listed = units if isinstance(units, Sequence | np.ndarray) else [*map(_own, units)]
@@ -226,6 +214,21 @@ def versioned(version: object) -> dict[str, Any]:
     if not isinstance(version := plain(version), str | int | float | None):
         raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
     return {} if version is None else {"version": version}
+
+
+def exceptions(drop_on: Any) -> tuple[type[Exception], ...]:
+    kinds = tuple(drop_on) if isinstance(drop_on, list | tuple) else (drop_on,)
+    if not all(isinstance(each, type) and issubclass(each, Exception) for each in kinds):
+        raise JobError(
+            f"drop_on= takes classes of exceptions, such as EOFError, and is {drop_on!r}"
+        )
+    return kinds
+
+
+def as_list(name: str, values: Any) -> list[Any]:
+    if isinstance(values, str | bytes | os.PathLike) or not isinstance(values, Iterable):
+        raise JobError(f"{name}= takes a list, and is {values!r:.200}")
+    return [*map(plain, values)]
 
 
 def _own(unit: Any) -> Any:

@@ -297,6 +297,12 @@ class Job:
         """Asks for a "save", a "pause" or a "stop". One worker may, from any thread or handler."""
         self._requests.ask(what)
 
+    def unit(self, batch: BatchId) -> Any:
+        """The indices or the shard of a training batch that is in `job.batch` or `job.batches`."""
+        if not self._running:
+            raise JobError("job.unit() is for a loss or update()")
+        return self._running[0].recipe.catalogue.unit(batch)
+
     # ---- In work
 
     @property

@@ -7,9 +7,7 @@ its last batch has counted, which is why each batch counts once. All hands are o
 round's loops over workers are native. Each process of a replica has its own *seat*, and so a hand.
 """
 
-import logging
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -21,8 +19,6 @@ from ringsum.job.data import BatchId, Catalogue, alone
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
-
-logger = logging.getLogger("ringsum")
 
 Flags = NDArray[np.bool_]
 
@@ -42,7 +38,14 @@ def seat_of(worker: str, rank: int) -> str:
 
 class Ledger:
     def __init__(
-        self, catalogue: Catalogue, draws: int, turns: int, epochs: int | None, processes: int = 1
+        self,
+        catalogue: Catalogue,
+        draws: int,
+        turns: int,
+        epochs: int | None,
+        processes: int = 1,
+        *,
+        has_epoch_tasks: bool = False,
     ) -> None:
         """Each seat has `draws` batches in a step, on which `turns` optimizers take turns."""
         self.processes = self._seats_each = processes
@@ -50,6 +53,10 @@ class Ledger:
         sources = catalogue.data.sources
         self._catalogue, self._draws, self._turns = catalogue, draws, turns
         self._is_indexed = catalogue.data.is_indexed
+        is_listed_anew = len(sources) == 1 and sources[0].is_listed_anew
+        self._overlaps = not (self._is_indexed or (is_listed_anew and has_epoch_tasks))
+        """Shards end at different times, so a stream's next epoch begins while the last ends. It
+        cannot if that one's tasks may yet change its list."""
         self._last_epoch = epochs - 1 if epochs and len(sources) == 1 else _NONE - 1
         self._finite = [index for index, source in enumerate(sources) if not source.is_endless]
         self._shares = np.cumsum([source.weight for source in sources])[:-1] * 2.0**64
@@ -64,8 +71,6 @@ class Ledger:
         self.epoch = 0
         """All batches of earlier epochs have counted."""
         self.to_skip = 0
-        self._steps_skipped = 0
-        """Which shards and sources a step draws from follows its number."""
         self.hands: Integers = np.full((0, *self._shape), _NONE)
         """By seat, source and slot."""
         self.pool: Integers = np.full((0, self._shape[-1]), _NONE)
@@ -82,6 +87,8 @@ class Ledger:
         """For the progress bar."""
         self.fewer: Mapping[str, int] = {}
         """How many batches slow seats have drawn, in the round that is being applied."""
+        self.seeking: set[str] = set()
+        """The seats that are reading past the first part of a shard, in that round."""
         self.withheld: Sequence[BatchId] = ()
         """Their cards go to no other worker in this round's deal."""
 
@@ -92,7 +99,7 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        private = "_seats_each", "_unread", "_steps_skipped", "_furthest"
+        private = "_seats_each", "_unread", "_furthest"
         own = {key: getattr(self, key) for key in (*_SAVED, *private)}
         return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
@@ -131,13 +138,19 @@ class Ledger:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
         if self.has_other_turns:  # A batch has all of the new turns, or none.
             self.pool = self.pool.take([*range(_POSITIONS), *[-1] * self._turns], axis=1)
-        beyond = self.hands[..., _EPOCH] > self._last_epoch
+        beyond = self.hands[..., _EPOCH] > (
+            self._last_epoch if self._is_indexed else self._playable_epoch
+        )
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
+        for key in self._begun() if not self._is_indexed else ():
+            self._check_order(
+                *key
+            )  # An epoch that has begun keeps this list, whatever a task does.
 
     def skip_indexed(self) -> None:
         """Passes over the epoch's next batches, as the seats that now hold them would play them."""
-        if not (self._is_indexed and self.to_skip):
+        if not self.to_skip:
             return
         slots, seats = np.nonzero(self.hands[:, 0, :, _EPOCH].transpose() <= self.epoch)
         self.hands[seats[: self.to_skip], 0, slots[: self.to_skip]] = _NONE
@@ -250,8 +263,6 @@ class Ledger:
         drawn = _core.play_hands(self.hands, 0, seats, *terms)
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
-        self.to_skip = max(0, self.to_skip - len(drawn))
-        self._steps_skipped = self._steps_skipped + bool(len(drawn)) if self.to_skip else 0
         self.end_epoch()
         return drawn
 
@@ -260,27 +271,6 @@ class Ledger:
         has_ended = min(map(self._oldest_epoch, self._finite), default=0) > self.epoch
         self.epoch += has_ended
         return has_ended
-
-    @contextmanager
-    def following_lists(self) -> Iterator[None]:
-        """Around an epoch's task. The shards that it adds join the epochs that have begun."""
-        begun = [] if self._is_indexed else self._begun()
-        for key in begun:
-            self._check_order(*key)
-        yield
-        for source, epoch in begun:
-            had = self._catalogue.count(source, epoch)
-            if not self._catalogue.extend(source, epoch):
-                logger.warning(
-                    "epoch %d has begun, and keeps its shards, since the job cannot find them all "
-                    "in the new list. Until it ends, a restart or a resume is refused",
-                    epoch,
-                )
-            elif (digest := self._catalogue.digest(source, epoch)) != self.orders[source, epoch]:
-                self.orders[source, epoch], self.lineage = digest, number_of(self.lineage, digest)
-                if epoch < self.cursors[source, _EPOCH]:
-                    has = self._catalogue.count(source, epoch)
-                    self._give_back(self._cards(source, epoch, had, has))
 
     def forget_lists(self) -> None:
         """Of the sources with no epoch under way, whose next list is to show the present data."""
@@ -365,10 +355,9 @@ class Ledger:
 
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {
-            "step": step + self._steps_skipped,
+            "step": step,
             "draws": self._draws,
-            "optimizers": (0, self._turns - 1) if self.to_skip else (turn, turn),
-            "most_batches": self.to_skip or _NONE,
+            "optimizer": turn,
             "playable_epoch": self._playable_epoch,
             "lanes": None if self._is_indexed else self._lanes,
             "shares": self._shares.tolist(),
@@ -388,6 +377,7 @@ class Ledger:
             holds = (self.hands[:, :, 0, _EPOCH] != _NONE).any(axis=1)
             holds[played] = False
             names = [self.seats[seat] for seat in holds.nonzero()[0].tolist()]
+            names = [name for name in names if name not in self.seeking]
         self._unread = {name: count - 1 for name, count in before.items() if count > 1}
         self._unread |= {name: before.get(name, 0) + 1 for name in names}
 
@@ -399,8 +389,7 @@ class Ledger:
 
     @property
     def _playable_epoch(self) -> int:
-        """Shards end at different times, so a stream's next epoch begins while the last ends."""
-        return self.epoch if self._is_indexed else self._last_epoch
+        return self._last_epoch if self._overlaps else self.epoch
 
     def _next_batches(self, hand: Integers) -> list[BatchId]:
         cards = hand[hand[..., _EPOCH] != _NONE].tolist()

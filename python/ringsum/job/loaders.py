@@ -8,16 +8,13 @@ import math
 import multiprocessing
 import os
 import pickle
-import random
-import resource
 import signal
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import AbstractContextManager, nullcontext, suppress
-from functools import partial
 from itertools import count, repeat
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
@@ -25,19 +22,23 @@ from typing import Any, NamedTuple
 
 import torch
 
-from ringsum.core import sigterm
-from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
-from ringsum.job.order import extended
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, Unready, alone
+from ringsum.job.errors import JobError
+from ringsum.job.order import count_of, extended
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.tensor_bytes import bytes_of
 
 _Unit = tuple[int, int]
 _Around = Callable[[], AbstractContextManager[object]]
 _END = object()
+SEEKING = "seeking"
+"""Why a worker is `Unready` that has taken over half a shard."""
 _SECONDS_TO_END = 10.0
+_SECONDS_TO_NOTICE = 0.1
 _SECONDS_BEFORE_REREADING = 0.5
-_UNITS_TRIED = 4
-_ITEMS_TRIED, _MOST_BAD_ITEMS = 16, 2
+_SECONDS_TO_SEEK = 600.0
+"""A worker that has read past a shard's first part for so long waits for it, and so may be found
+to hang."""
 
 
 class Read(NamedTuple):
@@ -47,13 +48,20 @@ class Read(NamedTuple):
     error: str | None = None
     checksums: tuple[int, int] | None = None
     """Of its shard's keys, without this batch's and with them."""
+    is_named: bool = False
+    """Its error is one of the script's `drop_on`."""
+    is_final: bool = False
+    """Its error says that the script has broken a rule, so another try would not help."""
 
     def batch(self) -> Any:
         assert self.pickled is not None
         return pickle.loads(self.pickled)
 
 
-_DIED = Read(None, error="the loader process died, as by a crash or for lack of memory")
+_DIED = Read(
+    None, error="ChildProcessError: the loader process died, as by a crash or for lack of memory"
+)
+_SEEKING = Read(None, error="the batches before it are still being read past")
 
 
 class Loaders:
@@ -64,14 +72,16 @@ class Loaders:
         is_signalled: Callable[[], bool] = bool,
     ) -> None:
         self._forking, self.is_signalled = forking, is_signalled
-        self.catalogue, self.sources = catalogue, len(catalogue.data.sources)
+        self.catalogue = catalogue
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
         self._retired: list[_Process] = []
         """Each serves the shards that it had begun, and then ends."""
         self._dismissed: list[_Process] = []
-        self.is_cut_short = False
-        """A signal may have killed a decoder. To read its shard again could outlast the grace."""
+        self._next: dict[_Unit, int] = {}
+        """The position at which each open shard's reader stands, or will."""
+        self._seeks: dict[_Unit, tuple[float, Future[Read]]] = {}
+        """The reads that must first pass over a part of their shard, and since when."""
         self._occasion: object = None
         self._process_of: dict[_Unit, _Process] = {}
         self._reads: dict[BatchId, Future[Read]] = {}
@@ -92,6 +102,8 @@ class Loaders:
         """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""
         self._held = starts = {front[:2]: front.position for front in fronts}
         self._process_of = {k: v for k, v in self._process_of.items() if k in starts}
+        self._next = {k: v for k, v in self._next.items() if k in starts}
+        self._seeks = {k: v for k, v in self._seeks.items() if k in starts}
         for batch in list(self._reads):
             if batch[:2] not in starts or batch.position < starts[batch[:2]]:
                 self._reads.pop(batch).cancel()
@@ -100,86 +112,76 @@ class Loaders:
             self._dismissed.append(idle)
             idle.dismiss()
         self._dismissed = [each for each in self._dismissed if not each.has_ended()]
-        for batch in coming if self._processes else ():
+        for batch in coming if self._processes and not self.is_signalled() else ():
             self._ask(batch)
 
-    def get(self, batch: BatchId) -> Read:
-        """Tries twice: storage may blink, or another batch may have killed the loader process."""
+    def get(self, batch: BatchId, seconds: float = math.inf) -> Read:
+        """Tries twice: storage may blink, or another batch may have killed the loader process.
+
+        It is `Unready` if the first part of a shard takes over `seconds` to read past. That work
+        is kept. It is `Unready` after a signal too, which may have killed a decoder unnoticed.
+        """
         for pause in 0.0, _SECONDS_BEFORE_REREADING:
             if pause:
                 time.sleep(pause)
-            read = self._ask(batch).result()
-            if read.error is None and (read.pickled is not None or not batch.position):
+            read = self._await(batch, seconds)
+            if read.error is None:
                 return read
+            if read.is_final:
+                raise JobError(
+                    f"reading {self.catalogue.describe(batch)} has failed:\n{read.error}"
+                )
             for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
                 self._reads.pop(other).cancel()
         if read is _DIED and not self.catalogue.data.is_indexed:
             # The next batch may be the cause, since the reader stays one ahead.
-            only = self.read(batch, self.catalogue.unit(batch), looks_ahead=False)
-            if only.result().pickled is not None:
-                self._reads[batch] = only
-                return only.result()
-        why = read.error or "the shard is shorter than when it was last read"
-        raise BatchFailed(batch, why, is_unreadable=True)
+            self._reads[batch] = self._read(batch, looks_ahead=False)
+            if (only := self._await(batch, math.inf)).pickled is not None:
+                return only
+            del self._reads[batch]
+        failed = BatchFailed(batch, read.error or "", is_unreadable=True)
+        is_named = issubclass(ChildProcessError, self.catalogue.source(batch).drop_on)
+        failed.may_drop = is_named if read is _DIED else read.is_named
+        raise failed
 
-    def check_items(self, batch: BatchId, dropped: Set[int]) -> None:
-        """Raises if several items of other batches cannot be read now.
+    def _await(self, batch: BatchId, seconds: float) -> Read:
+        deadline = time.monotonic() + seconds
+        while not self.is_signalled():
+            future = self._ask(batch)
+            if future.done() or wait([future], min(seconds, _SECONDS_TO_NOTICE)).done:
+                if (read := future.result()) is not _SEEKING:
+                    if self.is_signalled():
+                        break
+                    return read
+                del self._reads[batch]
+            if time.monotonic() > deadline and self._is_seeking():
+                raise Unready(batch, SEEKING)
+        raise Unready(batch, "this worker has had a signal")
 
-        They are drawn at random, since a cache may have those that were last read.
-        """
-        count, dice, errors = self.catalogue.count(0, batch.epoch), random.Random(), list[str]()
-        for unit in {*dice.sample(range(count), min(count, _ITEMS_TRIED))} - {batch.unit, *dropped}:
-            indices = [*self.catalogue.unit(batch._replace(unit=unit))]
-            some = [*map(plain, dice.sample(indices, min(1, len(indices))))]
-            errors += filter(None, [self.read(BatchId(-1, 0, 0), some).result().error])
-            if len(errors) > _MOST_BAD_ITEMS:
-                time.sleep(_SECONDS_BEFORE_REREADING)
-                raise BatchFailed(batch, errors[-1], is_unreadable=True)
-
-    def check_source(self, batch: BatchId) -> None:
-        """Raises if none of a few units from all over that batch's source can be read now."""
-        catalogue, source = self.catalogue, batch.unit % self.sources
-        count = catalogue.count(source, batch.epoch)
-        places = sorted({at * count // _UNITS_TRIED for at in range(_UNITS_TRIED)})
-        others = map(partial(self._unit_at, batch), places)
-        self._check_any(batch, [*catalogue.data.sources[source].sample, *others])
-
-    def check_unread_shards(self, batch: BatchId) -> None:
-        """Raises if the epoch's last shards all fail too. No cache is likely to have those."""
-        place, source = divmod(batch.unit, self.sources)
-        later = range(place + 1, self.catalogue.count(source, batch.epoch))[-_UNITS_TRIED:]
-        if len(later) > _MOST_BAD_ITEMS:
-            self._check_any(batch, [*map(partial(self._unit_at, batch), reversed(later))])
-
-    def _unit_at(self, batch: BatchId, place: int) -> Any:
-        """In the same epoch and source."""
-        return self.catalogue.unit(
-            batch._replace(unit=place * self.sources + batch.unit % self.sources)
+    def _is_seeking(self) -> bool:
+        """A loader process that reads past one shard holds up its other shards too."""
+        return any(
+            time.monotonic() - since < _SECONDS_TO_SEEK and not future.cancelled()
+            for since, future in self._seeks.values()
+            if not future.done() or future.cancelled() or future.result() is _SEEKING
         )
 
-    def _check_any(self, batch: BatchId, units: Sequence[Any]) -> None:
-        for unit in units:
-            read = self.read(BatchId(-1, batch.unit % self.sources, 0), unit).result()
-            if read.error is None:
-                return
-        time.sleep(_SECONDS_BEFORE_REREADING)
-        raise BatchFailed(batch, read.error or "", is_unreadable=True)
-
-    def read(self, batch: BatchId, unit: Any, *, looks_ahead: bool = True) -> "Future[Read]":
-        """Once, and keeps nothing."""
-        request = batch, unit, frozenset(self._held), looks_ahead
-        if self._processes:
-            return self._process_for(batch[:2]).submit(request)
+    def _read(self, batch: BatchId, *, looks_ahead: bool = True) -> "Future[Read]":
         future: Future[Read] = Future()
-        was_signalled, reaped = self.is_signalled(), resource.getrusage(resource.RUSAGE_CHILDREN)
-        read = self._reader.read(*request)
-        is_hit = not was_signalled and self.is_signalled()
-        if is_hit and resource.getrusage(resource.RUSAGE_CHILDREN) != reaped:
-            if self.catalogue.data.is_indexed:
-                read = self._reader.read(*request)
-            else:
-                self.is_cut_short = True
-        future.set_result(read)
+        key, unit = batch[:2], self.catalogue.unit(batch)
+        request = batch, unit, frozenset(self._held), looks_ahead
+        if unit in self.catalogue.source(batch).left_out:
+            future.set_result(Read(None))
+            return future
+        if self._processes:
+            future = self._process_for(key).submit(request)
+        else:
+            future.set_result(self._reader.read(*request, is_gradual=True))
+        if batch.position and batch.position != self._next.get(key):
+            since, last = self._seeks.get(key, (0.0, None))
+            goes_on = last and last.done() and not last.cancelled() and last.result() is _SEEKING
+            self._seeks[key] = since if goes_on else time.monotonic(), future
+        self._next[key] = batch.position + 1
         return future
 
     def close(self) -> None:
@@ -190,7 +192,7 @@ class Loaders:
 
     def _ask(self, batch: BatchId) -> "Future[Read]":
         if batch not in self._reads:
-            self._reads[batch] = self.read(batch, self.catalogue.unit(batch))
+            self._reads[batch] = self._read(batch)
         return self._reads[batch]
 
     def _process_for(self, unit: _Unit) -> "_Process":
@@ -209,14 +211,25 @@ class _Reader:
         self._is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
-    def read(self, batch: BatchId, unit: Any, held: Set[_Unit], looks_ahead: bool) -> Read:
+    def read(
+        self,
+        batch: BatchId,
+        unit: Any,
+        held: Set[_Unit],
+        looks_ahead: bool,
+        is_gradual: bool = False,
+    ) -> Read:
+        """If it `is_gradual`, it passes over only one of the batches before, and is `_SEEKING`."""
         self._open = {key: each for key, each in self._open.items() if key in held}
         position, reads = self._open.get(batch[:2], (None, None))
         if reads is None or position != batch.position or not looks_ahead:
             reads = self._reads_from(batch, unit, looks_ahead)
-        self._open[batch[:2]] = batch.position + 1 if looks_ahead else -1, reads
         with alone():
-            return next(reads)
+            while (read := next(reads)) is _SEEKING and not (is_gradual and batch[:2] in held):
+                pass
+        following = batch.position + (read is not _SEEKING)
+        self._open[batch[:2]] = following if looks_ahead else -1, reads
+        return read
 
     def close(self) -> None:
         """The open shards' generators run their `finally`."""
@@ -225,26 +238,41 @@ class _Reader:
     def _reads_from(self, first: BatchId, unit: Any, looks_ahead: bool) -> Iterator[Read]:
         """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
         source = self._sources[first.unit % len(self._sources)]
-        ahead, error, checksum = None, None, 0
+        ahead, end, checksum, items = None, Read(None), 0, 0
         try:
             for position in range(1) if self._is_indexed else count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
                     batches = iter(source.read(unit))
                 if (batch := next(batches, _END)) is _END:
+                    _check_length(items, source.min_items(unit) if source.min_items else 0)
+                    if 0 < first.position >= position:
+                        raise EOFError("the shard is shorter than when it was last read")
                     break
                 checksums = None
                 if source.key:
-                    checksums = checksum, (checksum := extended(checksum, source.key(batch)))
-                if position >= first.position:
-                    before, ahead = ahead, Read(_pickled(batch), False, None, checksums)
-                    if before is not None or not looks_ahead:
-                        yield before or ahead
-        except Exception:
-            error = traceback.format_exc()
+                    items += count_of(key := source.key(batch))
+                    checksums = checksum, (checksum := extended(checksum, key))
+                if position < first.position:
+                    yield _SEEKING
+                    continue
+                before, ahead = ahead, Read(_pickled(batch), False, None, checksums)
+                if before is not None or not looks_ahead:
+                    yield before or ahead
+        except Exception as error:
+            is_named, is_final = isinstance(error, source.drop_on), isinstance(error, JobError)
+            end = Read(None, error=traceback.format_exc(), is_named=is_named, is_final=is_final)
         if ahead is not None:
-            yield ahead._replace(is_last=error is None)
-        yield from repeat(Read(None, error=error))
+            yield ahead._replace(is_last=end.error is None)
+        yield from repeat(end)
+
+
+def _check_length(items: int, least: int) -> None:
+    if items < least:
+        raise EOFError(
+            f"the shard has ended after {items} items, and min_items is {least}. Have read() yield "
+            "all of a shard, and no part for its rank"
+        )
 
 
 class _Process:
@@ -302,8 +330,8 @@ class _Process:
     def _exchange(pipe: Connection, request: object) -> Read:
         try:
             pipe.send_bytes(_pickled(request))
-            is_last, error, checksums = pipe.recv()
-            return Read(pipe.recv_bytes() or None, is_last, error, checksums)
+            rest = pipe.recv()
+            return Read(pipe.recv_bytes() or None, *rest)
         except (EOFError, OSError):
             pipe.close()
             return _DIED
@@ -320,9 +348,8 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
             reader.close()
             os._exit(0)
 
-    # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
-    # Decoders and pools inherit this. Under a handler they would die, and cut their items short.
-    sigterm.ignore_with_children()
+    # A signal to the whole job ends us with our decoders, so no item comes that it has cut short.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     torch.set_num_threads(1)
     reading = threading.Lock()

@@ -19,11 +19,11 @@ from ringsum.job.hyperparameters import Hyperparameters
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
+from ringsum.job.manifest import Manifest
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
-from ringsum.job.sample import Readable, Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import SORTED_KEYS, State
 from ringsum.job.tasks import Tasks
@@ -54,18 +54,15 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log, self._readable)
+        self._failures = Failures(recipe.max_dropped, self.log)
+        self.last_batch = self._failures.last_batch
         self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
         self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
         self.ledger = self.training.ledger
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
-        self._sample = Sample(recipe.catalogue.data, recipe.accept)
-        scored = {
-            name: task.catalogue.data for name, task in recipe.tasks.items() if task.catalogue
-        }
-        self._scored_samples = ScoredSamples(scored, recipe.accept, recipe.catalogue.data)
+        self._manifest = Manifest(recipe.catalogue.data, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         own = {
@@ -77,8 +74,7 @@ class Machine:
             "absences": self.absences,
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
-            "sample": self._sample,
-            "scored samples": self._scored_samples,
+            "sample": self._manifest,
             "codec": self._codec,
         }
         self.state = parts.state(recipe.declared | {f"({k})": each for k, each in own.items()})
@@ -175,7 +171,6 @@ class Machine:
     def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
-        self._scored_samples.adopt_copy()
 
     def apply(
         self,
@@ -209,7 +204,7 @@ class Machine:
             ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
-        ledger.deal(vacated=vacated, may_list=not course.agenda)
+        ledger.deal(vacated=vacated, may_list=not (course.agenda or course.stopped_under))
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -218,10 +213,15 @@ class Machine:
         if not (lost or unheard or absences.away):
             return
         new, were_away = ledger.names_of(notes.details("new")), {*absences.away}
+        leavers = {*ledger.names_of(self.course.signalled)}
         for seat, batches in absences.verdicts(notes, {*ledger.names_of(notes.names)}, new):
             self._failures.judge_lost(catalogue, seat, batches)
         for seat in dict.fromkeys(lost + unheard) if has_worked else ():
-            if seat in were_away or not (batches := self.training.next_batches(seat)):
+            if (
+                seat in were_away
+                or seat in leavers
+                or not (batches := self.training.next_batches(seat))
+            ):
                 continue
             if seat in new or (seat in lost and ledger.present[ledger.seats_of([seat])]):
                 self._failures.judge_lost(catalogue, seat, batches)
@@ -263,13 +263,13 @@ class Machine:
     def _run_tasks(self) -> None:
         """Each epoch has its own, though a stream may complete several epochs in one round."""
         course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
-        self.tasks.run_those_ready(self.ledger)
+        self.tasks.run_those_ready()
         while not (catalogue.data.is_indexed or course.agenda):
             if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
                 return
             self._failures.forget(catalogue.name, ledger.is_over)
             self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
-            self.tasks.run_those_ready(self.ledger)
+            self.tasks.run_those_ready()
 
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
@@ -293,13 +293,11 @@ class Machine:
         self._hyperparameters.put_in_changes(
             is_accepted=bool(changed), has_start_from=bool(self.recipe.start_from)
         )
-        if has_new_data := bool(changed & {"data", "seed"}):
+        if has_new_data := self._manifest.resume() or bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
-        self._sample.resume(has_new_data=has_new_data)
-        self._scored_samples.resume()
         if self.ledger.has_other_turns:
             course.turn = 0
-        self.ledger.to_skip += start.skip_batches
+        self._skip(start.skip_batches)
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
         self.ledger.resume(has_new_data=has_new_data)
@@ -334,6 +332,21 @@ class Machine:
         self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
+    def _skip(self, batches: int) -> None:
+        if self.recipe.catalogue.data.is_indexed:
+            self.ledger.to_skip += batches
+        elif batches:
+            raise JobError(
+                "--skip-batches cannot tell which of a Stream's batches had followed that step. "
+                "Run `ringsum rollback` again without it, and name their shards in the Stream's "
+                "leave_out=. In update(), job.unit(batch) gives a batch's shard"
+            )
+        elif rest := self.ledger.to_skip:
+            self.ledger.to_skip = 0
+            self.log.add(
+                warning=f"a Stream skips no batches, so the last {rest} of a skip will count"
+            )
+
     def _rewind_shards(self) -> None:
         self._has_stale_reads = True
         if repeated := self.ledger.rewind_shards():
@@ -351,13 +364,7 @@ class Machine:
         self.ledger.epoch = place.epoch
         self.ledger.resume(has_new_data=True)
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
-        self.tasks.run_those_ready(self.ledger)
-
-    def _readable(self, data: str, source: int) -> Readable:
-        if data != self.recipe.catalogue.name:
-            return max(self._scored_samples.readable(data), Readable(data in self.tasks.scored))
-        has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
-        return max(self._sample.readable(source), Readable(has_counted))
+        self.tasks.run_those_ready()
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

@@ -42,6 +42,12 @@ def extended(checksum: int, key: Any) -> int:
     return xxh32_intdigest(text.encode(), checksum)
 
 
+def count_of(key: Any) -> int:
+    """How many items a batch's key names."""
+    is_many = isinstance(key, list | tuple | range) or getattr(key, "ndim", 0) > 0
+    return len(key) if is_many else 1
+
+
 def check_order(
     catalogue: Catalogue, known: Checksums, batch: BatchId, checksums: tuple[int, int] | None
 ) -> None:

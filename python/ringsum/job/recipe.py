@@ -92,4 +92,4 @@ def _digest(catalogue: Catalogue) -> str:
     """A few floats, roughly, tell one rank's part of an evaluation's data from another's."""
     contents = catalogue.data.sources[0].contents
     floats = [f"{each:.1e}" for each in contents.first_floats] if contents else []
-    return digest_of([catalogue.fingerprint(), floats])
+    return digest_of([catalogue.fingerprint(), catalogue.data.sources[0].ids, floats])

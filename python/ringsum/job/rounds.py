@@ -132,6 +132,10 @@ class Rounds:
                 else Exchange(recipe.objects["model"], recipe.parameters, *joining)
             )
             stack.enter_context(exchange.ring)
+            seat = seat_of(exchange.ring.name, recipe.rank)
+            stack.enter_context(
+                self._machine.last_batch.kept(self._checkpoints.folder.location, seat)
+            )
             settings = replica or resolve(shares_model=True, **{**options, **own})
             self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)

@@ -8,7 +8,17 @@ from functools import partial
 from itertools import islice
 from typing import Any
 
-from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
+from ringsum.job.data import (
+    Computed,
+    Data,
+    DropOn,
+    Listing,
+    Source,
+    as_list,
+    digest_of,
+    exceptions,
+    versioned,
+)
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation, number_of
 
@@ -26,10 +36,15 @@ class Stream(Data):
             generators, which are seeded for it.
         key: Gives the names of a batch's items, such as its utterances' ids. By these the job
             checks that order, and raises `JobError` before any item counts twice.
+        min_items: The fewest items that a shard yields, or a function of the shard that gives it.
+            By this the job notices a `read` that keeps only its rank's part, or is cut short.
         shuffle: With a list. By default training shuffles the shards, and evaluation does not.
         num_workers: How many loader processes read ahead, each in a shard of its own.
         version: Names what the shards hold, as a manifest's hash does. A resume under another is
             refused. Of itself the job compares the list of shards, but not the files.
+        drop_on: Exceptions of `read` that mean a corrupt shard. The rest of it is then dropped.
+            After any other, it is read again for ten minutes, and then the job fails.
+        leave_out: Shards that are not to be read, or not any further.
     """
 
     is_indexed = False
@@ -41,9 +56,12 @@ class Stream(Data):
         read: Callable[[Any], Iterable[Any]],
         *,
         key: Callable[[Any], Any] | None = None,
+        min_items: int | Callable[[Any], int] | None = None,
         shuffle: bool | None = None,
         num_workers: int = 0,
         version: str | float | None = None,
+        drop_on: DropOn = (),
+        leave_out: Iterable[Any] = (),
     ) -> None:
         if isinstance(shards, str | bytes | os.PathLike | Set | Mapping) or not callable(read):
             raise JobError(
@@ -54,6 +72,12 @@ class Stream(Data):
             raise JobError(
                 "give Stream a function that names a batch's items, such as key=lambda batch: "
                 'batch["ids"]. By it the job checks that a shard has the same order on every worker'
+            )
+        if min_items is None:
+            raise JobError(
+                "give Stream min_items=, the fewest items that a shard yields, or a function of "
+                "the shard that gives that. By it the job notices a read() that keeps only its "
+                "rank's part of a shard, or is cut short. With min_items=0 it does not look"
             )
         if callable(shards) and shuffle is not None:
             raise JobError("a function that lists the shards also orders them; drop shuffle=")
@@ -70,7 +94,21 @@ class Stream(Data):
 
         self.num_workers = whole("num_workers", num_workers, 0)
         facts = {"shards": digest_of(listed), **versioned(version)}
-        self.sources = [Source(units, read, facts, key=key)]
+        least = None if callable(min_items) else whole("min_items", min_items, 0)
+        left_out = as_list("leave_out", leave_out)
+        if unknown := [each for each in left_out if not callable(shards) and each not in listed]:
+            raise JobError(f"leave_out= has {unknown[0]!r}, which is not one of the shards")
+        source = Source(
+            units,
+            read,
+            facts,
+            key=key,
+            min_items=min_items if callable(min_items) else lambda _: least or 0,
+            drop_on=exceptions(drop_on),
+            left_out=left_out,
+            is_listed_anew=callable(shards),
+        )
+        self.sources = [source]
 
     @classmethod
     @exiting_if_broken()
@@ -81,11 +119,14 @@ class Stream(Data):
         batches: int = 1000,
         num_workers: int = 0,
         version: str | float | None = None,
+        drop_on: DropOn = (),
+        leave_out: Iterable[int] = (),
     ) -> "Stream":
         """A source with no end and no epochs: `read(seed)` yields batches for as long as asked.
 
         It is called with a new seed after that many `batches`, which bounds what is read again
         after a fault. No seed is given twice. With no epoch to keep whole, no order is checked.
+        Its seeds stand for shards in `leave_out`.
         """
         most = whole("batches", batches)
 
@@ -96,7 +137,8 @@ class Stream(Data):
             return islice(read(seed), most)
 
         facts = {"batches": most, **versioned(version)}
-        return cls._of([Source(seeds, read_some, facts, is_endless=True)], num_workers)
+        source = Source(seeds, read_some, facts, is_endless=True, drop_on=exceptions(drop_on))
+        return cls._of([replace(source, left_out=as_list("leave_out", leave_out))], num_workers)
 
     @classmethod
     @exiting_if_broken()
@@ -125,7 +167,7 @@ class Stream(Data):
 
     @classmethod
     def _of(cls, sources: list[Source], num_workers: int) -> "Stream":
-        stream = cls([], iter, key=str, num_workers=num_workers)
+        stream = cls([], iter, key=str, min_items=0, num_workers=num_workers)
         stream.sources = sources
         return stream
 

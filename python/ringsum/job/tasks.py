@@ -3,7 +3,6 @@
 import json
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import nullcontext
 from functools import partial
 from itertools import compress, count
 from typing import Any
@@ -14,11 +13,11 @@ import torch
 from ringsum import NOTES_BYTES
 from ringsum.job.buffers import Buffers
 from ringsum.job.course import Course
-from ringsum.job.data import BatchFailed, BatchId, Catalogue
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, Unready
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
 from ringsum.job.ledger import Ledger
-from ringsum.job.loaders import Loaders
+from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Note, Notes
@@ -49,8 +48,6 @@ class Tasks:
         """Of the evaluation under way, by unit."""
         self._away: dict[str, int] = {}
         """The workers that have gone silent in it, and the first unit that each owed."""
-        self.scored: list[str] = []
-        """The evaluations that have had a score. If their data fails, that is an outage."""
         self.batch: BatchId | None = None
         """The one that the script is scoring."""
         # This worker's own progress. What it has scored is offered until a round has counted it.
@@ -60,11 +57,10 @@ class Tasks:
 
     def state_dict(self) -> dict[str, Any]:
         results = json.dumps(list(self._results.items()))
-        return {"results": results, "away": self._away, "scored": self.scored}
+        return {"results": results, "away": self._away}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._results, self._away = dict(json.loads(state["results"])), state.get("away", {})
-        self.scored = state.get("scored", [])
         self._occasion = None  # What this worker has scored may be of a state that was wrong.
         for task in self._tasks.values():
             if task.catalogue:
@@ -89,7 +85,8 @@ class Tasks:
                     self._score(catalogue, loaders[name], self._share(worker, catalogue, ledger))
         except BatchFailed as failed:
             del self._begun[failed.batch.unit]
-            note.details["failed"] = self._failures.report(worker, catalogue, failed)
+            if not isinstance(failed, Unready):
+                note.details["failed"] = self._failures.report(worker, catalogue, failed)
         room = NOTES_BYTES // 2 // max(1, len(ledger.seats))
         for unit, totals in self._scored.items():
             if (size := len(json.dumps(totals))) > NOTES_BYTES // 2:
@@ -145,17 +142,18 @@ class Tasks:
             batch = BatchId(0, unit, position)
             following = [] if catalogue.data.is_indexed else [BatchId(0, unit, position + 1)]
             loaders.hold([batch, *later], [batch, *following, *later])
-            read = self._failures.read(catalogue.name, loaders, batch)
+            read = self._failures.read(loaders, batch)
             check_order(catalogue, known, batch, read.checksums)
             if read.pickled is not None:
-                _add(totals, self._score_one(catalogue.name, loaders, batch))
+                with self._failures.last_batch.at(catalogue, batch):
+                    _add(totals, self._score_one(catalogue, batch, read))
             if read.is_last:
                 break
             yield
         self._scored[unit] = totals
 
-    def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> _Totals:
-        score, read, self.batch = self._tasks[name].score, loaders.get(batch), batch
+    def _score_one(self, catalogue: Catalogue, batch: BatchId, read: Read) -> _Totals:
+        score, self.batch = self._tasks[name := catalogue.name].score, batch
         assert score
         try:
             with trying(batch), torch.no_grad():
@@ -165,7 +163,7 @@ class Tasks:
         finally:
             self.batch = None
             self._buffers.put_back()
-        self._failures.note_own_success(name, batch, partial(self._score_one, name, loaders))
+        self._failures.note_own_success(name, partial(self._score_one, catalogue, batch, read))
         return scores
 
     # ---- Apply
@@ -200,11 +198,15 @@ class Tasks:
         scores = [each for many in notes.details("scores").values() for each in many]
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
-        if good := any(totals for _, totals in scores):
-            self.scored = sorted({*self.scored, catalogue.name})
-        self._failures.judge(catalogue, notes.by_seat("failed"), ledger, has_good_ones=good)
+        self._failures.judge(
+            catalogue,
+            notes.by_seat("failed"),
+            ledger,
+            has_good_ones=any(totals for _, totals in scores),
+            is_proven=any(self._results.values()),
+        )
 
-    def run_those_ready(self, ledger: Ledger) -> None:
+    def run_those_ready(self) -> None:
         while agenda := self._course.agenda:
             task, arguments = self._tasks[name := agenda[0]], []
             if task.catalogue:
@@ -217,8 +219,7 @@ class Tasks:
                 self._log.add(**{name: totals})
             del agenda[0]
             if task.then:
-                with ledger.following_lists() if task.epochs else nullcontext():
-                    self._run(name, partial(task.then, *arguments))
+                self._run(name, partial(task.then, *arguments))
 
     def _run(self, name: str, then: Callable[[], object]) -> None:
         seed_everything(self._seed, "task", name, self._course.step)

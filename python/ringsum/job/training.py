@@ -28,12 +28,12 @@ from ringsum.job.carry import (
     sketch,
 )
 from ringsum.job.course import Course
-from ringsum.job.data import BatchFailed, BatchId
+from ringsum.job.data import BatchFailed, BatchId, Unready
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
 from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.ledger import Ledger, seat_of
-from ringsum.job.loaders import Loaders, Read
+from ringsum.job.loaders import SEEKING, Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes, frozen
 from ringsum.job.notes import CARRIED, Flag, Note, Notes
@@ -49,7 +49,7 @@ from ringsum.torch.optimizers import parameters_of
 logger = logging.getLogger("ringsum")
 
 _MOST_REFUSALS = 40
-_SECONDS_FOR_THE_LATE = 0.5
+_LEAST_SECONDS_TO_SEEK = 0.1
 _STEPS_BEFORE_GROWTH = 2000
 _LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
 
@@ -60,10 +60,6 @@ class _Overflow(Exception):
 
 class _NotFinite(BatchFailed):
     """The gradient is not, after this batch. An earlier one of the step may be the cause."""
-
-
-class _CutShort(BatchFailed):
-    """Its shard has ended after a signal, which may have killed the program that decodes it."""
 
 
 class _Outweighed(Exception):
@@ -105,6 +101,7 @@ class Training:
             len(recipe.turns),
             recipe.epochs,
             recipe.processes,
+            has_epoch_tasks=any(task.epochs for task in recipe.tasks.values()),
         )
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
         self.sizes = {"(loss)": 2, **buffers.sizes, **self.sums.sizes}
@@ -138,6 +135,8 @@ class Training:
         self.carried: Carried | None = None
         self._to_carry: Callable[[], list[BatchId]] = list
         """Lists the next step's batches, if this round may compute the first of them."""
+        self._usual_seconds = self._seconds_to_seek = 1.0
+        """Of a round's work, and the most that this one may spend on reading past half a shard."""
         self._is_wary = False
         """This worker's last gradient was not finite, so it examines its batches one by one."""
         self._is_level = False
@@ -164,6 +163,7 @@ class Training:
         if self._draws < self._recipe.micro_batches:
             note.details["draws"] = self._draws
         carried, self.carried, self._to_carry = self.carried, None, list
+        self._seconds_to_seek = math.inf if exchange.ring.waits_for_all else self._usual_seconds
         try:
             batches = self._draw(name, loaders, note)
             note.is_idle = batches is None
@@ -177,10 +177,11 @@ class Training:
                 exact = self._compute(exchange, batches, carried)
                 self._is_wary, note.finished = False, [*batches]
                 if batches:
+                    self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
-                    repeat = partial(self._repeat, loaders)
-                    self._failures.note_own_success(self._catalogue.name, max(batches), repeat)
+                    repeat = partial(self._repeat, last := max(batches), batches[last])
+                    self._failures.note_own_success(self._catalogue.name, repeat)
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
                     if self._recipe.carry and self._may_carry(exchange, batches):
@@ -190,8 +191,11 @@ class Training:
                     exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
-        except (_CutShort, _Outweighed):
+        except _Outweighed:
             pass
+        except Unready as unready:
+            if unready.why == SEEKING:
+                note.details[SEEKING] = True
         except BatchFailed as failed:
             if isinstance(failed, _NotFinite) and not self._is_wary:
                 logger.warning("%s sits out step %d: %s", name, course.step, failed.why)
@@ -227,7 +231,7 @@ class Training:
         batches, self._to_carry, read = self._to_carry(), list, None
         if len(batches) >= LEAST_BATCHES and not self._failures.doubts(self._catalogue, batches):
             with suppress(BatchFailed):
-                read = self._failures.read(self._catalogue.name, loaders, batches[0])
+                read = self._failures.read(loaders, batches[0], self._seconds_to_seek)
         if not self._all(read is not None and read.pickled is not None) or not read:
             return
         self._begin_sums()
@@ -266,7 +270,7 @@ class Training:
     def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
         def read(batch: BatchId) -> Read:
             if batch not in seen:
-                seen[batch] = self._failures.read(self._catalogue.name, loaders, batch)
+                seen[batch] = self._failures.read(loaders, batch, self._seconds_to_seek)
             return seen[batch]
 
         seen: dict[BatchId, Read] = {}
@@ -276,8 +280,6 @@ class Training:
         due, note.ended = ledger.draw(*when, lambda batch: read(batch).is_last, self._draws)
         if not due:
             return None
-        if loaders.is_signalled() and (note.ended.any() or loaders.is_cut_short):
-            raise _CutShort(due[-1], "a signal came while its shard was read")
         known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
         for at, batch in enumerate(due):
             if batch in seen and (checksums := seen[batch].checksums):
@@ -305,7 +307,8 @@ class Training:
             if batch in losses:
                 continue
             hides = exchange if at == len(batches) and not is_careful else None
-            losses[batch], weight = self._backward(batch, read, scale, weight, hides)
+            with self._failures.last_batch.at(self._catalogue, batch):
+                losses[batch], weight = self._backward(batch, read, scale, weight, hides)
             if is_careful or (self._is_wary and not hides):
                 self._examine(batch, read)
             if survey and at < len(batches):
@@ -397,9 +400,9 @@ class Training:
     def _has_finite_gradients(self) -> bool:
         return are_finite(each.grad for each in self._recipe.turns[self._course.turn].parameters)
 
-    def _repeat(self, loaders: Loaders, batch: BatchId) -> None:
+    def _repeat(self, batch: BatchId, read: Read) -> None:
         self._begin_sums()
-        self._backward(batch, read := loaders.get(batch), self._course.loss_scale, 0.0, None)
+        self._backward(batch, read, self._course.loss_scale, 0.0, None)
         self._examine(batch, read)
 
     def _begin_sums(self) -> None:
@@ -416,9 +419,7 @@ class Training:
 
     def apply(self, exchange: Exchange, outcome: Step | BadInput, notes: Notes) -> None:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
-        counted = (
-            self._count(outcome, notes, exchange.ring.name) if isinstance(outcome, Step) else None
-        )
+        counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
         if counted is not None and isinstance(outcome, Step) and not _is_all_masked(outcome):
             self._update(exchange, outcome, epoch, counted, notes)
@@ -431,7 +432,11 @@ class Training:
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
         self._failures.judge(
-            self._catalogue, failed, ledger, has_good_ones=has_counted and is_last_turn
+            self._catalogue,
+            failed,
+            ledger,
+            has_good_ones=has_counted and is_last_turn,
+            is_proven=course.step > 0,
         )
         doubted = self._failures.suspects(self._catalogue.name) if failed else {}
         if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
@@ -439,33 +444,27 @@ class Training:
 
         has_trouble = bool(failed or overflows or kinds or notes.details("wary")) or counted is None
         self._follow_refusals(outcome, has_overflow=bool(overflows), has_trouble=has_trouble)
-        if has_counted or not has_trouble:
+        if has_counted or not (has_trouble or notes.details(SEEKING)):
             course.turn = 0 if is_last_turn else course.turn + 1
             if is_last_turn and course.has_updated:
                 course.step, course.has_updated = course.step + 1, False
 
-    def _count(self, step: Step, notes: Notes, worker: str) -> Integers:
-        ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
+    def _count(self, step: Step, notes: Notes) -> Integers:
+        ledger = self.ledger
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
-        if is_skipping and self._catalogue.data.is_indexed:
+        if ledger.to_skip:
             ledger.skip_indexed()
             played = []
-        elif is_skipping and self._lacks_any(played):
-            time.sleep(_SECONDS_FOR_THE_LATE * (worker in notes.names))
-            played = []  # Or the others' good batches would be passed over in place of its own.
+        ledger.seeking = {*ledger.names_of(notes.details(SEEKING))}
         seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn
         counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
-        return counted[:0] if is_skipping else counted
-
-    def _lacks_any(self, played: list[str]) -> bool:
-        others = {*self.ledger.seats} - {*self.ledger.names_of(played)}
-        return any(self._peek(seat, self._recipe.micro_batches) for seat in others)
+        return counted
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
         if self._recipe.carry:

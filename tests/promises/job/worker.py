@@ -78,15 +78,16 @@ def read_for_ever(seed):
 def training_data():
     items, shards = Numbers(case.items), list(range(case.shards))
     loaders = {"num_workers": case.loaders}
-    stream = partial(Stream, read=read, key=list, **loaders)
+    stream = partial(Stream, read=read, key=list, min_items=0, **loaders)
+    indexed = loaders | {"ids": range(case.items)}
     match case.script:
         case "batches":
-            return Batches(items, case.batch, stamped, **loaders)
+            return Batches(items, case.batch, stamped, **indexed)
         case "durations":
             lengths = recipe.train.lengths
-            return Batches.by_duration(items, lengths, 4.0 * case.batch, stamped, **loaders)
+            return Batches.by_duration(items, lengths, 4.0 * case.batch, stamped, **indexed)
         case "order":
-            return Batches(items, order, stamped, **loaders)
+            return Batches(items, order, stamped, **indexed)
         case "stream":
             return stream(shards)
         case "endless":

@@ -221,8 +221,8 @@ class ShardedTraining(Training):
             raise _Abandoned
         return batches or own
 
-    def _repeat(self, loaders: Loaders, batch: BatchId) -> None:
-        self._repeat_together(self._agree({batch: loaders.get(batch)}, is_repeat=True))
+    def _repeat(self, batch: BatchId, read: Read) -> None:
+        self._repeat_together(self._agree({batch: read}, is_repeat=True))
 
     def _repeat_together(self, batches: _Batches | None) -> None:
         self._is_repeating = True
@@ -334,10 +334,10 @@ class ShardedTasks(Tasks):
         with self._passes.applying():
             super()._run(*arguments)
 
-    def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> dict[str, Any]:
+    def _score_one(self, *arguments: Any) -> dict[str, Any]:
         try:
             with self._passes.one(), self._passes.keeping_weights():
-                scores = super()._score_one(name, loaders, batch)
+                scores = super()._score_one(*arguments)
         except BatchFailed:
             self._passes.rest(is_done=False)
             raise

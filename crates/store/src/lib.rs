@@ -174,22 +174,51 @@ impl Store {
         client.usage()
     }
 
+    /// What is wrong and what to do, if etcd has served no metrics for a guarded key's checks.
+    pub fn lack_of_metrics(&self) -> Option<(String, &'static str)> {
+        let Client::Etcd(client) = &self.client else { return None };
+        let found = "etcd serves no /metrics at its client addresses, so it is always doubted. A job \
+            that loses half its workers at once must then restart whole, and nothing warns of a \
+            full etcd";
+        let fix = "Set RINGSUM_ETCD_METRICS_PORT to the port of etcd's --listen-client-http-urls \
+            or --listen-metrics-urls. It must have the hosts and the TLS of the client addresses.";
+        client.lacks_metrics().then(|| (found.to_owned(), fix))
+    }
+
     /// For how long the store has lost nothing, if it can tell. etcd cannot.
     async fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
         let Client::Embedded(client) = &self.client else { return None };
         client.age_at(key, version).await.ok()?
     }
 
-    /// Writes a value if the key is still at `version`.
+    /// Whether those who lack the secret may read what is stored, as in etcd.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.client, Client::Etcd(_))
+    }
+
+    /// Writes a value if the key is still at `version`. In etcd it is encrypted.
     ///
     /// `Ok(false)` means that it was never written. After an error the outcome is unknown.
     pub async fn swap(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
-        if value.len() > VALUE_LIMIT_BYTES {
-            return Err(StoreError::Denied(format!(
-                "{key} would hold {} bytes, and the store's limit is {VALUE_LIMIT_BYTES}",
-                value.len()
-            )));
+        check_size(key, value)?;
+        match &self.client {
+            Client::Embedded(_) => self.write(key, version, value).await,
+            Client::Etcd(client) => self.write(key, version, &client.encrypt(value)).await,
         }
+    }
+
+    /// The same for a value that another release or secret must read. It is only signed.
+    pub async fn swap_in_clear(
+        &self,
+        key: &str,
+        version: u64,
+        value: &[u8],
+    ) -> Result<bool, StoreError> {
+        check_size(key, value)?;
+        self.write(key, version, value).await
+    }
+
+    async fn write(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
         let write = Write {
             key: key.to_owned(),
             over: version,
@@ -208,6 +237,15 @@ impl Store {
             return Ok(true);
         }
         Err(StoreError::Unreachable(format!("{} lost its answer to a write of {key}", self.url)))
+    }
+}
+
+fn check_size(key: &str, value: &[u8]) -> Result<(), StoreError> {
+    match value.len() {
+        ..=VALUE_LIMIT_BYTES => Ok(()),
+        bytes => Err(StoreError::Denied(format!(
+            "{key} would hold {bytes} bytes, and the store's limit is {VALUE_LIMIT_BYTES}"
+        ))),
     }
 }
 

@@ -32,3 +32,33 @@ And the deal after a loss is shuffled. Without that, a dead worker's first batch
 A wrong verdict is still named in the log.
 
 A restart under the same name may never be missing from a round, as when the quorum needs it. So a new process says that it is new before it does any work.
+
+## A batch that cannot be read
+
+The control above cannot tell an outage from a corrupt file, since a cache may hold the good batch.
+
+| rule | what happened |
+|---|---|
+| Read the good batch again. | A dataset's cache hid the outage, and good batches were dropped. |
+| Also read items at random, or the epoch's last shards. | Released, and removed. A stream that cached all but its last three shards still lost them. Each probe also had the side effects of a read. |
+| **Drop only for an exception that the script names, and otherwise try for ten minutes and fail.** | Kept. The control is now only for a loss or a score, and repeats the batch that the worker still has in memory. |
+
+The cost is that a corrupt file ends a job which has no `drop_on=`. That job names the file, and resumes with `leave_out=`.
+
+A batch that kills the only worker cannot be dropped, since the count dies with the worker. The local file that was rejected above serves here, because it only names the batch and decides nothing.
+
+## Counts at a thousand workers
+
+| count | what was wrong | now |
+|---|---|---|
+| 16 failures in a row | An evaluation's good batches are soon done, so its bad ones come in a row. With every fourth bad, 3 workers finished, and 4 or 64 failed. | Drops are no streak once an evaluation has a score. Elsewhere the limit is four for each seat, and at least 16. |
+| 4 victims | Workers that left in turn after SIGTERM counted as victims of the batches that they held. By reading, a third of 1,000 leaving over four rounds could condemn one. | A signalled worker is no victim. |
+| 4,096 suspects | An outage on 8,000 seats would push each out before its second try. | 65,536. |
+| 2,000 characters of traceback | 16 MB of notes in each round of that outage. | 512 KiB a round, shared among the seats. |
+| 64 rounds before a shard goes to another worker | A worker that read past a long shard lost it, and the next began again. | Those rounds do not count. |
+| `max_dropped`, 6 failures alone, 40 refused sums | Nothing, by reading. Each is by epoch, by worker or by round. | The same. |
+
+## Reading past half a shard
+
+A worker that took over half a shard read past it inside one round. It was late, was evicted, and its shard went to the next, which did the same. So one kill could put every worker into the same long read.
+The worker now reads for as long as its usual step, says so in its note, and sits that round out. Its generator stays open. After ten minutes it waits for the read, so that a hung one is still found.

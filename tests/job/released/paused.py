@@ -1,6 +1,7 @@
 """Made the folder `paused` beside it, under `ringsum run -n 2` of the release a7a2fd91.
 
 It paused within an evaluation, with batches of the next epoch dealt. A test resumes it.
+It has since gained its `ids=`, as an upgrade asks.
 """
 
 import json
@@ -48,8 +49,8 @@ def score(items):
     return {"items": items.tolist()}
 
 
-valid = Batches.by_duration(Items(), [1 + index % 3 for index in range(20)], 6)
+valid = Batches.by_duration(Items(), [1 + index % 3 for index in range(20)], 6, ids=range(20))
 job.evaluate("valid", score, valid, then=lambda got: seen["scored"].append(got["items"]), steps=4)
-job.run(loss, Batches(Items(), 2), epochs=2, update=update)
+job.run(loss, Batches(Items(), 2, ids=range(20)), epochs=2, update=update)
 found = {"counts": seen["counts"].tolist(), "rate": optimizer.param_groups[0]["lr"]}
 print(json.dumps(seen | found | {"is_thawed": model.bias.requires_grad}))

@@ -24,3 +24,4 @@ Their children inherited that, so `terminate()` hung, and `os.kill` was replaced
 
 A stream's next epoch begins while the last ends, so a task could not change its list. Added shards used to be matched up with the old list, and removed ones stayed.
 The next epoch now waits for the tasks, but only if a function lists the shards. A fixed list cannot change, and the wait would idle most workers at each epoch's end.
+A checkpoint of an earlier release may have begun the next epoch. It keeps its place there, unless the tasks then change the list. That epoch then starts again, with a warning, and repeats the few batches that had counted.

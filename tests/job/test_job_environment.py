@@ -20,7 +20,7 @@ class Items:
 model, seen = torch.nn.Linear(1, 1), set()
 job = Job(model, torch.optim.SGD(model.parameters(), 0.1), checkpoints="exp", progress=False)
 before = set(os.environ)
-job.run(lambda items: model(items).mean(), Batches(Items(), 2), epochs=1)
+job.run(lambda items: model(items).mean(), Batches(Items(), 2, ids=range(4)), epochs=1)
 pathlib.Path("added").write_text(" ".join(sorted(seen - before)))
 """
 

@@ -12,6 +12,13 @@ import pytest
 RELEASED = Path(__file__).parent / "released"
 
 
+@pytest.mark.parametrize("step", [2, 7])
+def test_a_growing_stream_of_the_last_release_resumes_with_the_batches_that_it_owes(tmp_path, step):
+    shutil.copytree(RELEASED / f"paused-stream-{step}", tmp_path / "paused-stream")
+    output = subprocess.check_output([sys.executable, RELEASED / "paused_stream.py"], cwd=tmp_path)
+    assert json.loads(output) == [3, 3, 3, 3, 2, 2, 1, 1]
+
+
 @pytest.mark.parametrize(("rate", "accept"), [(0.1, ""), (0.3, "hyperparameters.optimizer.0.lr")])
 def test_each_item_counts_once_in_its_epochs_and_in_its_evaluations(tmp_path, rate, accept):
     shutil.copytree(RELEASED / "paused", tmp_path / "paused")

@@ -169,7 +169,7 @@ class Spoilt(OnReplicas):
             assert self.BAD["reading"] not in items
             return torch.tensor(items)
 
-        return Batches(range(ITEMS), 4, collate, shuffle=False)
+        return Batches(range(ITEMS), 4, collate, shuffle=False, drop_on=AssertionError)
 
     def loss(self, items):
         def spoil(layer, _, output):

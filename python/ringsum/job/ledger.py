@@ -77,6 +77,8 @@ class Ledger:
         self.cursors: Integers = np.zeros((len(sources), 2), np.int64)
         self._furthest = 0
         """The furthest place of any source, in the data that the job had before."""
+        self._early: list[int] | None = []
+        """The epochs for `list_again`. It is None from an earlier release's checkpoint."""
         self.orders: dict[tuple[int, int], str] = {}
         """The digest of each epoch that has cards out, by source and epoch."""
         self.lineage = 0
@@ -99,11 +101,12 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        private = "_seats_each", "_unread", "_furthest"
+        private = "_seats_each", "_unread", "_furthest", "_early"
         own = {key: getattr(self, key) for key in (*_SAVED, *private)}
         return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._early = None
         vars(self).update({k: v for k, v in state.items() if k not in ("items", "places")})
         self._catalogue.items, self._catalogue.places = state.get("items"), state.get("places", {})
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
@@ -118,7 +121,7 @@ class Ledger:
         """Before `resume`: the checkpoint is of a script with another number of losses."""
         return bool(self.pool.shape[-1] != self._shape[-1])
 
-    def resume(self, *, has_new_data: bool) -> None:
+    def resume(self, *, has_new_data: bool, has_tasks_due: bool = False) -> None:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
         if self._seats_each != self.processes:
             self._give_back(self.hands)
@@ -143,10 +146,24 @@ class Ledger:
         )
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
-        for key in self._begun() if not self._is_indexed else ():
-            self._check_order(
-                *key
-            )  # An epoch that has begun keeps this list, whatever a task does.
+        if self._early is None:
+            first = self.epoch + (not has_tasks_due)
+            waits = not (self._is_indexed or self._overlaps)
+            self._early = sorted(epoch for _, epoch in self.orders if waits and epoch >= first)
+
+    def list_again(self) -> bool:
+        """After an epoch's tasks. Returns whether the next, which had begun, has started again.
+
+        Earlier releases began every stream's epoch before the last one's tasks had run.
+        """
+        if not self._early or self._early[0] > self.epoch:
+            return False
+        self._early = [epoch for epoch in self._early if epoch > self.epoch]
+        self._catalogue.forget(0)
+        if self.orders.get((0, self.epoch)) in (None, self._catalogue.digest(0, self.epoch)):
+            return False
+        self.resume(has_new_data=True)
+        return True
 
     def skip_indexed(self) -> None:
         """Passes over the epoch's next batches, as the seats that now hold them would play them."""

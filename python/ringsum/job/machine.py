@@ -199,6 +199,12 @@ class Machine:
         ledger.seat(crew, notes.names)
         if restarted:
             ledger.pass_on(restarted)
+        if not (course.agenda or self.is_done) and ledger.list_again():
+            self._has_stale_reads = True
+            self.log.add(
+                warning=f"an earlier ringsum had begun epoch {ledger.epoch}, whose shards a task "
+                "has since changed. It starts again, so batches that it had counted will repeat"
+            )
         if not course.agenda and self._listed_in != ledger.epoch:
             self._listed_in = ledger.epoch
             ledger.forget_lists()
@@ -300,7 +306,7 @@ class Machine:
         self._skip(start.skip_batches)
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
-        self.ledger.resume(has_new_data=has_new_data)
+        self.ledger.resume(has_new_data=has_new_data, has_tasks_due=bool(course.agenda))
         is_accepted = SHARD_ORDER in start.accepted
         if is_accepted and not course.accepts_order:
             self._rewind_shards()

@@ -98,10 +98,6 @@ pub struct State {
     pitch_in_from: Instant,
     /// How many jobs in a row have taken next to no time, as those of empty chunks do.
     short_jobs: usize,
-    /// When the last round committed.
-    pub committed: Duration,
-    /// How long the caller last took from a commit to the next round, which needs the codec.
-    pub respite: Duration,
     stopped_since: Option<Duration>,
     transfer: TransferLines,
     recent_steps: RecentSteps,
@@ -178,8 +174,6 @@ impl Node {
                 computing: 0,
                 pitch_in_from: Instant::now(),
                 short_jobs: 0,
-                committed: Duration::ZERO,
-                respite: Duration::ZERO,
                 stopped_since: None,
                 transfer: TransferLines::default(),
                 recent_steps: RecentSteps::default(),
@@ -295,7 +289,7 @@ impl Drop for Alarm<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let error = "a thread of ringsum panicked; this is a bug, so please report it";
-            self.0.fail(Error::Failed(self.0.outputs.gpu_failure().unwrap_or(error.to_owned())));
+            self.0.fail(Error::Failed(error.to_owned()));
         }
     }
 }

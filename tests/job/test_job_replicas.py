@@ -103,7 +103,7 @@ class Streamed(OnReplicas):
             items = range(shard, ITEMS, 7)
             yield from torch.tensor(random.sample(items, len(items))).split(4)
 
-        return Stream(range(7), read, key=list)
+        return Stream(range(7), read, key=list, min_items=0)
 
 
 @LAYOUTS
@@ -169,7 +169,7 @@ class Spoilt(OnReplicas):
             assert self.BAD["reading"] not in items
             return torch.tensor(items)
 
-        return Batches(range(ITEMS), 4, collate, shuffle=False)
+        return Batches(range(ITEMS), 4, collate, shuffle=False, drop_on=AssertionError)
 
     def loss(self, items):
         def spoil(layer, _, output):

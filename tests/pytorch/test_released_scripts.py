@@ -1,5 +1,6 @@
 """The scripts and checkpoints of the release before lockstep keep working."""
 
+import json
 import subprocess
 import sys
 
@@ -7,7 +8,7 @@ import pytest
 import ringsum
 import torch
 from launching import HERE, run
-from released_checkpoints import EPOCHS, EXPERTS, FILE, SAMPLES, Model, experts, train
+from released_checkpoints import EPOCHS, EXPERTS, FILE, KINDS, SAMPLES, Model, experts, train
 
 SAVED = torch.load(FILE, weights_only=True)
 GUIDES = sorted(path.name for path in (HERE / "released").glob("guide-*.txt"))
@@ -95,3 +96,19 @@ assert not (ours := [name for name in found if name.startswith(ringsum.__path__[
 @pytest.mark.usefixtures("stock_python")
 def test_neither_importing_nor_training_replaces_a_function_of_pytorch(job):
     subprocess.run([sys.executable, "-c", WATCHING, job.coordinator.url, job.state_dir], check=True)
+
+
+@pytest.mark.parametrize("version", ["0.2.0", "366eaa30"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_later_releases_loader_state_resumes_with_the_samples_that_were_left(job, kind, version):
+    saved = json.loads((HERE / "released" / f"loaders-{version}.json").read_text())
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "exit_on_loss": False}
+
+    def resume(where):
+        case = saved[f"{kind} {where}"]
+        (steps, ends), *_ = job.each(
+            range(3), lambda rank: train(kind, rank, 3, {"data": case["state"]}, job=where, **place)
+        )
+        return sorted(case["seen"] + [each for _, samples, _ in steps for each in samples]), ends
+
+    assert resume("inside") == resume("end") == (sorted([*range(SAMPLES)] * EPOCHS), [0, 1])

@@ -131,7 +131,8 @@ class Place(transformers.TrainerCallback):
         """Whether a resume from here would get the batches that are due. It ends the pass."""
         if self._training is None:
             return True
-        skips = not self._trainer.args.ignore_data_skip
+        is_checkable = self._others.is_chosen or self._data.passes.is_indexed
+        skips = is_checkable and not self._trainer.args.ignore_data_skip
         return skips and self._data.passes.can_repeat(self._data.begin, self._training)
 
     def on_train_begin(self, *_: Any, **__: Any) -> None:

@@ -34,7 +34,8 @@ logger = logging.getLogger("ringsum")
 _PLAIN = RandomSampler, SeedableRandomSampler, SequentialSampler, LengthGroupedSampler
 _UNSAVED = (
     "paused after SIGTERM with no new checkpoint, since a resume could not find its batch in this "
-    "epoch. Leave ignore_data_skip off, and have the loader's order depend on set_epoch() alone"
+    "epoch. Leave ignore_data_skip off, have the loader's order depend on set_epoch() alone, and "
+    "give a stream on_other_order="
 )
 _PAUSED = "ringsum.paused"
 """An empty file in each checkpoint that only a pause has asked for."""

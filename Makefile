@@ -59,6 +59,7 @@ lint: python-packages rust-lint
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
 	$(PYTHON) -m mypy
+	$(PYTHON) scripts/lint-guesses python
 
 # Needs root. `make bench ROWS="wire-16 small-step"` picks rows, and ROWS=--list names them.
 bench: everything $(if $(ROWS),,bench-codec)

@@ -125,8 +125,10 @@ def test_lightning_makes_the_last_step_of_an_epoch_again_after_an_error_in_it(da
     assert ours.recorded("batch")[0][0][0] == 8
 
 
-def test_a_pause_saves_nothing_inside_an_epoch_whose_order_cannot_be_drawn_again(tmp_path):
-    job = swept("transformers", tmp_path, "unrepeatable", stops=[("SIGTERM", 6)], restarts=0)
+@pytest.mark.parametrize("data", ["unrepeatable", "stream"])
+def test_a_pause_saves_nothing_inside_an_epoch_whose_order_a_resume_might_lack(data, tmp_path):
+    pause = {"stops": [("SIGTERM", 6)], "restarts": 0, "choices": {"on_other_order": None}}
+    job = swept("transformers", tmp_path, data, **pause)
     assert job.codes == [[75, 75]] and "with no new checkpoint" in job.log
     assert [each.name for each in (tmp_path / "out").iterdir()] == ["checkpoint-4"]
 
@@ -237,3 +239,10 @@ def test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_end
     case = "lightning_keeps_the_number_that_the_script_gives_its_stream"
     command = [str(HERE / "scripts/rarer_uses.py"), case]
     run(None, tmp_path, workers=2, command=command, more={"reloads": 0}).succeeded()
+
+
+def test_lightning_asks_who_keeps_a_samplers_place_before_slurm_can_requeue(tmp_path):
+    env = {"SLURM_NTASKS": "2", "SLURM_JOB_ID": "7", "SLURM_JOB_NAME": "a"}
+    unsaid = {"resume_in_epoch": None, "tell_epoch": None}
+    job = swept("lightning", tmp_path, "counting", env=env, choices=unsaid)
+    assert all(job.codes[0]) and "resume_in_epoch=True" in job.log and not batches(job)

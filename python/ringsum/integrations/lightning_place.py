@@ -178,12 +178,17 @@ class Place:
             for each in trainer.checkpoint_callbacks
             if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
         ]
-        return bool(self._batches and self._loaded) or any(
-            each._every_n_train_steps
-            or each._train_time_interval
-            or getattr(each, "save_on_exception", False)
-            or (validates_inside and each.every_n_epochs and not each._save_on_train_epoch_end)
-            for each in savers
+        may_requeue = fabric.plugins.environments.SLURMEnvironment.detect()
+        return (
+            may_requeue
+            or bool(self._batches and self._loaded)
+            or any(
+                each._every_n_train_steps
+                or each._train_time_interval
+                or getattr(each, "save_on_exception", False)
+                or (validates_inside and each.every_n_epochs and not each._save_on_train_epoch_end)
+                for each in savers
+            )
         )
 
     def _check_is_exact(self, passes: Passes) -> None:

@@ -75,7 +75,9 @@ For the last, each tile's header has a byte for its error so far. That also tell
 ## The format
 
 **Blocks.** A chunk must hold whole tiles. If a tile were the unit, a chunk would no longer lie in one piece, and outputs, shares and the residual's files would all need strides. So a block is a strip of 64 rows.
-The cost is coarser chunks: a matrix of 100 rows has two. The residual stays in its tensor's order, so that other code can add to it. Storing it tile by tile would be faster, and would not change the wire.
+The cost is coarser chunks: a matrix of 100 rows has two. That did harm. A model of 8e6 values with a matrix of 250 × 8,000 had four chunks of 16 times the usual size, and behind a slow uplink its workers then probed their own links in every step.
+So a block of over 131,072 values may hold only a 64th of its model. A wider matrix has strips of 32 rows, or is taken for a vector. Tiles as the unit would mend that without losing column scales.
+The residual stays in its tensor's order, so that other code can add to it. Storing it tile by tile would be faster, and would not change the wire.
 
 **Odd shapes.** Only live values are rotated, for any multiple of 16. So an edge, an idle row and a pruned weight are one case, and nothing is padded.
 Rows of under 32 values share a tile's row. A matrix of under 24 rows is taken for a vector, since its columns' scales would cost too much. That loses column scales for LoRA's first factor, and I did not measure the effect on training.
@@ -104,14 +106,29 @@ Separate rotations make errors unrelated. They rule out adding children while th
 
 ## Speed
 
-SPEED
+`cargo run --release -p ringsum-codec --example speed -- values=1e8` gives core-ns a value, with one child. These are medians of three alternating runs on an idle EPYC that has only AVX2.
+
+| gradient | encode, before | now | decode, before | now |
+|---|--:|--:|--:|--:|
+| 4,096 columns | 1.97 | 4.91 | 0.53 | 1.06 |
+| 1,800 columns | 2.02 | 4.90 | 0.59 | 1.22 |
+| 9 columns | 3.00 | 6.85 | 1.93 | 1.89 |
+| a tenth of the rows zero | 2.01 | 6.30 | 0.48 | 1.46 |
+| bfloat16 | 2.02 | 4.77 | 0.60 | 1.07 |
+| `bits=32` | 1.37 | 1.21 | 0.31 | 0.33 |
+
+So a dense step takes 2.4 times as long there. With AVX-512, on a crowded machine, single pairs of runs gave 1.5 to 2.5 times. The rotations are about 40% of the time.
+The first rotation looked its vectors up in a table, to wrap round any length. Evenly spaced groups with constant addresses took about a third off the whole step.
 
 What is left: stores of sums and accounts come in bursts that no arithmetic hides, four tiles of scratch overflow the first-level cache, and a sender unpacks levels that it has just packed.
+
+## Checks
+
+`RINGSUM_DRAWS=2000 cargo test -p ringsum-codec --test ring drawn_sizes` draws 2,000 runs of 160 steps on eight members, with sizes over 1e6, odd shapes and rare rows. The worst step's error was 1.26.
 
 ## What it does not do
 
 - Small steps never repay a debt far above them. It harms no step, but [must be written off](../docs/conservation.md) before it can reach a save.
 - A huge value is no longer exact. Its error spreads over its tile, in its own step.
-- Featureless Gaussian gradients have more error than before: 0.86 on eight members without the holdback.
 - `recent` adds half to the residual's memory.
 - With sparse rows, the residual's bound is only measured.

@@ -125,10 +125,10 @@ struct Cut {
 }
 
 impl Cut {
-    fn new(spec: &TensorSpec, settings: &Settings) -> Self {
+    fn new(spec: &TensorSpec, settings: &Settings, model_len: usize) -> Self {
         let bits = spec.usual_bits(settings.bits);
         let is_plain = bits == PLAIN_BITS || spec.value_count() <= MOST_PLAIN_VALUES;
-        let tiling = if is_plain { Tiling::PLAIN } else { Tiling::of(&spec.shape) };
+        let tiling = if is_plain { Tiling::PLAIN } else { Tiling::of(&spec.shape, model_len) };
         let format = |index: usize| {
             // No hop narrows a tensor that has a width of its own.
             let own = |bits: u8| 1 << (bits + (index as i8 + LEAST_EXTRA_BITS).max(0) as u8).min(8);
@@ -158,7 +158,10 @@ pub struct Layout {
 impl Layout {
     /// Of an ordinary step.
     pub fn new(tensors: Vec<TensorSpec>, settings: &Settings) -> Self {
-        let cuts: Arc<[Cut]> = tensors.iter().map(|spec| Cut::new(spec, settings)).collect();
+        let compressed = tensors.iter().filter(|spec| spec.usual_bits(settings.bits) != PLAIN_BITS);
+        let model_len = compressed.map(TensorSpec::value_count).sum();
+        let cuts: Arc<[Cut]> =
+            tensors.iter().map(|spec| Cut::new(spec, settings, model_len)).collect();
         let (mut end, mut offsets) = (Extent::default(), vec![Extent::default()]);
         for (spec, Cut { tiling, formats, block }) in tensors.iter().zip(&*cuts) {
             let whole = spec.value_count().checked_div(block.values).unwrap_or(0);

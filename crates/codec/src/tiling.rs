@@ -13,6 +13,10 @@ pub const SIDE: usize = 64;
 pub const ACROSS: usize = SIDE / LANES;
 /// The most values in a block.
 pub const MOST_BLOCK_LEN: usize = 1 << 20;
+/// A block has one owner. So beyond this length, it may hold only one of [`LEAST_BLOCKS`] equal
+/// parts of its model. Otherwise a few members would carry much of each step.
+const SHORT_BLOCK_LEN: usize = 1 << 17;
+const LEAST_BLOCKS: usize = 64;
 
 /// A matrix with fewer rows is taken for a vector: scales for its columns would cost over an eighth
 /// of a bit a value.
@@ -37,14 +41,17 @@ impl Tiling {
     const VECTOR: Self = Self { columns: SIDE, rows: SIDE, is_matrix: false };
     pub const PLAIN: Self = Self { rows: PLAIN_ROWS, ..Self::VECTOR };
 
-    pub fn of(shape: &[usize]) -> Self {
+    /// For a tensor of a model that compresses so many values in all. A matrix that is too wide for
+    /// full strips has strips of half the height, or else is taken for a vector.
+    pub fn of(shape: &[usize], model_len: usize) -> Self {
+        let most_len = (model_len / LEAST_BLOCKS).clamp(SHORT_BLOCK_LEN, MOST_BLOCK_LEN);
         let columns = match *shape {
             // A stack of matrices, as of experts. Smaller last dimensions are a convolution's kernel.
             [_, .., rows, columns] if rows.min(columns) >= SIDE => columns,
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > MOST_BLOCK_LEN / (SIDE / 2) {
+        if columns <= 1 || columns > most_len / (SIDE / 2) {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -52,7 +59,7 @@ impl Tiling {
         if shape.iter().product::<usize>() < LEAST_ROWS * columns {
             return Self::VECTOR;
         }
-        let rows = if SIDE * columns <= MOST_BLOCK_LEN { SIDE } else { SIDE / 2 };
+        let rows = if SIDE * columns <= most_len { SIDE } else { SIDE / 2 };
         Self { columns, rows, is_matrix: true }
     }
 
@@ -150,7 +157,7 @@ fn tiles_cover_every_value_once_in_place_and_packed() {
     for shape in shapes {
         let values = shape.iter().product();
         let mut covered = vec![[0, 0]; values];
-        for window in Tiling::of(shape).windows(values) {
+        for window in Tiling::of(shape, usize::MAX).windows(values) {
             for (order, window) in [window, window.packed()].into_iter().enumerate() {
                 let places = (0..window.height).flat_map(|row| window.row(row));
                 assert_eq!(places.map(|place| covered[place][order] += 1).count(), window.len());

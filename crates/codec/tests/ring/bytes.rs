@@ -49,6 +49,17 @@ fn three_levels_take_five_values_to_a_byte() {
 }
 
 #[test]
+fn no_block_of_a_wide_matrix_holds_much_of_a_small_model() {
+    let first_block = |columns, others| {
+        let codec = Codec::new(vec![tensor(&[250, columns]), tensor(&[others])], tuned(2, &[]), 0);
+        codec.layout().values(0..1).len()
+    };
+    let in_small_model = [2048, 4000, 8000].map(|columns| first_block(columns, 6_000_000));
+    assert_eq!(in_small_model, [64 * 2048, 32 * 4000, 4096]);
+    assert_eq!(first_block(8000, 100_000_000), 64 * 8000);
+}
+
+#[test]
 fn a_tensor_above_4_gib_is_laid_out_whole() {
     let codec = Codec::new(vec![tensor(&[3, 1 << 31]), tensor(&[])], tuned(2, &[]), 0);
     let (layout, blocks) = (codec.layout(), 3 << 19);

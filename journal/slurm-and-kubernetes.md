@@ -43,6 +43,9 @@ preemption would have ended it too. Now 75 and 143 are ignored, a pause is Kuber
 and `backoffLimitPerIndex` ends a crash loop. One limit for the whole Job would have to be large enough for
 weeks, and its delay doubles with each failure.
 
+A Job with a failure policy replaces only a pod that has failed, and a pod on a dead node stays Terminating. Without the policy, evictions would count towards the limit that ends a crash loop.
+So the policy stays, and `dead-nodes.yaml` marks such pods as failed.
+
 ## Trainer
 
 It had no answer to SIGTERM, so a warning saved nothing. Hugging Face's `enable_jit_checkpoint` has

@@ -61,6 +61,14 @@ class Kubernetes:
         eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
         self._call("POST", f"{PODS}/{name}/eviction", eviction)
 
+    def lose_the_node(self, hostname):
+        """Its kubelet says nothing more, and the pod is evicted."""
+        (name,) = (each for each in self._running if each.startswith(f"{hostname}-"))
+        self._running.pop(name)[0].close()
+        eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
+        eviction["deleteOptions"] = {"gracePeriodSeconds": 1}
+        self._call("POST", f"{PODS}/{name}/eviction", eviction)
+
     def machine(self, hostname):
         (name,) = (each for each in self._running if each.startswith(f"{hostname}-"))
         return self._running[name][0]

@@ -49,6 +49,21 @@ def test_the_manifest_is_valid_and_its_job_outlasts_an_eviction(job):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("kind", ["job"])
+def test_a_pod_on_a_dead_node_is_replaced(job):
+    """No controller runs the CronJob here, so its command is run as it stands in the server."""
+    head, path = job.room.head, "{.spec.jobTemplate.spec.template.spec.containers[0].command[2]}"
+    head.run("kubectl apply -f dead-nodes.yaml")
+    head.run(f"kubectl get cronjob speech-dead-nodes -o jsonpath='{path}' > mark.sh")
+    job.cluster.lose_the_node(host := max(crew := job.crew()))
+    job.crew(after=[crew[host]])
+    assert host not in job.cluster.hostnames()
+    job.until(lambda: head.run("bash -e mark.sh; sleep 2") or host in job.cluster.hostnames())
+    job.until(lambda: host in job.cluster.hostnames())
+    job.finish()
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_job_outlasts_more_killed_pods_than_it_has_spares(job):
     crew, killed = job.crew(), []

@@ -114,8 +114,9 @@ def job_with(rate=0.1, data="abc"):
 def test_a_changed_job_is_refused_until_each_change_is_accepted_by_name(launch, monkeypatch):
     launch(identity=job_with()).start().save(10, tag="final").close()
     changed = job_with(0.2, "xyz")
-    assert launch(identity=job_with()).any.peek().tags == ("final",)
-    assert launch(identity=changed).any.peek() is None
+    assert launch(identity=job_with()).any.peek()[1]
+    newest, is_ours = launch(identity=changed).any.peek()
+    assert (newest.tags, is_ours) == (("final",), False)
     with pytest.raises(Changed, match=r"lr was 0\.1, and is 0\.2.*ACCEPT=data,hyperparameters\.lr"):
         launch(identity=changed).start()
     with pytest.raises(Changed, match=r"ACCEPT=data\."):

@@ -1,17 +1,26 @@
-"""A launch has stopped for want of rank 0's host, and its command is run again."""
+"""A `Job` that has finished stays finished, however many workers run its script again."""
 
-from open_bugs import given, is_open
-from staged_fleet import fleet  # noqa: F401
-from test_ends_of_scripts import end
+import os
+import subprocess
+import sys
+
+SCRIPT = """
+import os, torch
+from ringsum.torch import Batches, Job
+size, model = int(os.environ["WORLD_SIZE"]), torch.nn.Linear(2, 1)
+optimizer = torch.optim.SGD(model.parameters(), 0.1 * size if os.getenv("SCALES") else 0.01)
+job = Job(model, optimizer, checkpoints="exp")
+job.run(lambda batch: model(batch).sum(), Batches(torch.ones(64, 2), 2), steps=8 // size)
+print("ended at", job.step)
+"""
 
 
-@is_open("a-finished-jobs-rerun-fails")
-def test_an_ended_job_is_not_resumed_with_another_world_size(fleet):
-    lost, *_ = fleet.start("abc")
-    lost.is_silent = True
-    end(fleet.stepping)
-    fleet.wait(60)
-    given(fleet.result() == 75, "the launch has asked for a resume")
-    fleet.add("bc")
-    fleet.wait(180)
-    assert {worker.told["WORLD_SIZE"] for worker in fleet.stepping} <= {"3"}
+def test_an_ended_job_is_not_resumed_with_another_world_size_unless_that_is_accepted(tmp_path):
+    def ends_at(workers, **variables):
+        command = [sys.executable, "-m", "ringsum", "run", f"-n{workers}", sys.executable, "-c"]
+        env = os.environ | variables
+        output = subprocess.check_output([*command, SCRIPT], cwd=tmp_path, env=env, text=True)
+        return {line.split()[-1] for line in output.splitlines() if "ended at" in line}
+
+    assert ends_at(2) == ends_at(1) == ends_at(1, SCALES="1") == {"4"}
+    assert ends_at(1, RINGSUM_ACCEPT="steps") == {"8"}

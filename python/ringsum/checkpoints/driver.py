@@ -236,12 +236,12 @@ class Checkpoints:
         self._advance()
         return news
 
-    def peek(self) -> Checkpoint | None:
-        """The folder's newest checkpoint, if this same job saved it."""
+    def peek(self) -> tuple[Checkpoint | None, bool]:
+        """The folder's newest checkpoint, and whether this same job saved it."""
         self.folder.check_log(last := self.folder.log.last())
-        newest = last.newest()
-        is_ours = newest and self.folder.log.read(newest.entry).identity == self._member.identity
-        return newest if is_ours else None
+        if not (newest := last.newest()):
+            return None, False
+        return newest, self.folder.log.read(newest.entry).identity == self._member.identity
 
     def close(self, *, is_over: bool = False) -> None:
         """With `is_over`, the whole run has ended, so the next need not wait for its lease."""

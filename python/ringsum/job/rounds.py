@@ -82,6 +82,7 @@ class Rounds:
 
     def run(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         """Returns with the last checkpoint confirmed, and its state in the script's objects."""
+        self._watchdog.workers = place(*map(options.get, ("name", "rank", "workers"))).workers or 1
         if not (final := self._watchdog.final()):
             try:
                 self._take_part(quorum_timeout, options)
@@ -281,6 +282,7 @@ class Rounds:
         info, is_scoring = machine.before_save(exchange.ring), bool(course.agenda)
         self._save_began = time.monotonic()
         machine.log.note_save()
+        info["workers"] = self._watchdog.workers
         self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:

@@ -26,6 +26,8 @@ class Watchdog:
     def __init__(self, checkpoints: Checkpoints, recipe: Recipe, requests: Requests) -> None:
         self._checkpoints, self._recipe, self._requests = checkpoints, recipe, requests
         self._final: Checkpoint | None = None
+        self.workers = 1
+        """How many this launch has."""
         self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
         self.gives_up = threading.Event()
@@ -77,11 +79,23 @@ class Watchdog:
 
     def _look(self) -> None:
         try:
-            newest = self._checkpoints.peek()
+            newest, is_ours = self._checkpoints.peek()
         except Exception as error:  # The run's opening will name whatever is wrong with the folder.
             logger.debug("cannot read the checkpoints' folder: %r", error)
             return
-        if newest and FINAL in newest.tags:
-            info = newest.info
-            if self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):
-                self._final = newest
+        if not newest or FINAL not in newest.tags:
+            return
+        info = newest.info
+        if is_ours and self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):
+            self._final = newest
+        elif (
+            info.get("workers", self.workers) != self.workers and "steps" not in self._recipe.accept
+        ):
+            # A script's end and settings may depend on WORLD_SIZE, so they cannot judge this.
+            logger.warning(
+                "%d workers have finished this job, so it stays finished under %d, although its "
+                "end or its settings now differ. To train it further, set RINGSUM_ACCEPT=steps. To "
+                "start again, give it a new folder",
+                *(info["workers"], self.workers),
+            )
+            self._final = newest

@@ -29,7 +29,8 @@ def run_share(url: str, workers: int, seed: int, process: int) -> dict[int, list
     names, rng = [f"w{rank}" for rank in range(workers)], np.random.default_rng(seed)
     seconds: dict[int, list[float]] = {}
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(workers) as threads:
-        join = partial(ringsum.join, {"w": (1024,)}, url, workers=workers, state_dir=folder)
+        place = {"job": f"notes-{workers}-{seed}", "workers": workers, "state_dir": folder}
+        join = partial(ringsum.join, {"w": (1024,)}, url, **place)
         rings = list(
             threads.map(lambda name: join(name=name, **SETTINGS), names[process::PROCESSES])
         )

@@ -22,6 +22,8 @@ A worker that has made a step *finishes* its job when it closes its ring, leaves
 - **A restart after the end** is refused at once, if the run's note says that its own start has finished that run, and no member is left.
 - **A job needs a name** unless one launcher's process started all its workers, they meet on one machine's loopback, a process group joins them, or their own process serves the store. That ends the shared name `default`, and names made of an address that has two spellings.
 
+The mark is written before `close()` returns. If the store is down then, or forgets it, that one refusal is missed. Safety does not rest on the marks of a run with faults: it rests on the refusal in any run without them.
+
 | other options | why not |
 |---|---|
 | One mark for the job | A worker that leaves early would enter the first job with its second command, before that job has ended. And 1,000 workers contend for one key. |
@@ -34,7 +36,7 @@ A worker that has made a step *finishes* its job when it closes its ring, leaves
 ## 2. A store that may hide a run
 
 A ring that cannot reach the store steps on for its lease. So an empty or doubted store admits a first launch only once someone has run `ringsum init`, or once `RINGSUM_REPLACE_AFTER` has passed, by when any hidden ring has stopped.
-The coordinator counts that time from its own start. Both leave one key for the whole store. A coordinator drops the key when it doubts its disk. Whoever restores etcd from a backup must delete it.
+The coordinator counts that time from its own start. etcd has none, so there it counts from when all workers have arrived. The wait is logged at once, and puts `join_timeout` off. Both leave one key for the whole store. A coordinator drops the key when it doubts its disk. Whoever restores etcd from a backup must delete it.
 
 Nobody waits where nothing can be hidden, or harmed:
 
@@ -58,6 +60,7 @@ That rerun is safe on any number of hosts, because a finished `Job` stays finish
 
 - A host that has rebooted may return to a named launch with another command, if no earlier launch had that name. Its shell has begun again, and the first stage is the one that runs.
 - A host that was there when a named launch succeeded, and gives it again before any other has begun, is refused. A late host still gets that launch's code.
+- Agents tell their workers that the launch of an earlier Slurm job is over, so a new job on other nodes does not wait out its lease.
 
 ## What stays impossible
 

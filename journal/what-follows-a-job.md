@@ -3,7 +3,9 @@
 A `Job` finishes without a lost worker, but that worker's script never comes to its end, where rank 0 often exports. 0.2.0 gave code 0 all the same. The first remedy ran the script again on the hosts that were left,
 and that caused bugs of its own: [a refused or hanging rerun](bugs/a-finished-jobs-rerun-fails.md), [a missing part](bugs/a-rerun-lacks-a-ranks-part.md), and [a rerun despite `--restarts 0`](bugs/a-rerun-despite-restarts-0.md).
 
-**The rule now.** A launch succeeds if rank 0 has run to its end, and so has each script that was stated to have come out of the `Job`. Otherwise all ranks start again, as one of `--restarts`. If hosts or restarts are
+[A later rule](a-name-serves-one-job.md#3-what-follows-a-job) has replaced this one: the launch says whose scripts it needs, and a finished `Job` stays finished.
+
+**The rule then.** A launch succeeds if rank 0 has run to its end, and so has each script that was stated to have come out of the `Job`. Otherwise all ranks start again, as one of `--restarts`. If hosts or restarts are
 lacking, the launch ends with a code other than 0, and says that the same command finishes it. No generation starts with an empty seat.
 
 | other options | why not |

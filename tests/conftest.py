@@ -39,7 +39,10 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 
 @pytest.fixture
-def job(tmp_path: Path) -> Iterator[Job]:
+def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Job]:
+    """Whatever the test starts is of this one job, however often it is launched."""
+    monkeypatch.setenv("RINGSUM_JOB", "default")
+    monkeypatch.setenv("RINGSUM_REJOIN", "1")
     with Job(tmp_path) as job:
         yield job
 

@@ -64,7 +64,9 @@ class Job:
         return self._threads.submit(call, *args, **kwargs)
 
     def join(self, name: str, shapes: Any = SHAPES, **settings: Any) -> ringsum.Ring:
+        """Each call stands for a new launch of the same job, so it may rejoin."""
         settings = {"coordinator": self.coordinator.url, "state_dir": self.state_dir, **settings}
+        settings = {"rejoin": True, **settings}
         ring = ringsum.join(shapes, name=name, **settings)
         self._rings.append(ring)
         return ring

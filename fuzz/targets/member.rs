@@ -26,7 +26,7 @@ enum Event {
 
 fn first_member(number: u64) -> Founder {
     let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
-    Peer { name, host: String::new(), machine: 0, number: None, command: 0, rack: String::new(), address, incarnation: Incarnation(number) }.into()
+    Peer { name, host: String::new(), machine: 0, number: None, rack: String::new(), address, incarnation: Incarnation(number) }.into()
 }
 
 fuzz_target!(|bytes: &[u8]| {

@@ -50,7 +50,7 @@ class Crew(ExitStack):
 
     def _start(self, name, variables):
         ours = {"NAME": name, "COORDINATOR": self.coordinator.url, "SECRET": SECRET}
-        ours["STATE_DIR"] = self.folder
+        ours |= {"STATE_DIR": self.folder, "JOB": "default"}
         variables = {**{f"RINGSUM_{key}": value for key, value in ours.items()}, **variables}
         with self.on(name):
             worker = Worker(

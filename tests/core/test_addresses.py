@@ -38,6 +38,7 @@ class Hosts:
         self.head = self.network.hosts["w0"].address
         with self.namespace("w0").entered():
             stack.enter_context(ringsum.Coordinator("0.0.0.0:7400", self.secret))
+            ringsum._core.Store("ringsum://127.0.0.1:7400", self.secret).init()
 
     def namespace(self, name):
         return self.network.hosts[name].namespace
@@ -46,6 +47,7 @@ class Hosts:
         settings = {
             "coordinator": f"ringsum://{self.head}:7400",
             "secret": self.secret,
+            "job": "default",
             "name": name,
             "workers": 3,
             **settings,

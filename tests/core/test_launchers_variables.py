@@ -140,14 +140,6 @@ def test_launches_that_each_meet_on_their_own_machine_are_two_jobs(
     assert job_on("one") != job_on("another")
 
 
-def test_a_worker_whose_master_address_named_its_job_is_told_that_the_spelling_counts(monkeypatch):
-    for pair in f"{BY_HAND} MASTER_PORT=29500".split():
-        monkeypatch.setenv(*pair.split("="))
-    words = "MASTER_ADDR.* spell that address differently.* RINGSUM_JOB"
-    with ringsum.Coordinator() as store, pytest.raises(ringsum.JoinError, match=words):
-        ringsum.join({"w": (4,)}, store.url, join_timeout=1)
-
-
 def test_a_setting_of_the_wrong_type_is_named(settings):
     with pytest.raises(SettingError, match="step_timeout cannot be"):
         settings(BATCH, step_timeout=timedelta(minutes=30))

@@ -23,3 +23,4 @@ def start_the_store(room):
     store = room.head.start(LOAD + STORE, "store")
     until(lambda: store.poll() or "serving" in (room.logs / "head-store.log").read_text())
     assert store.poll() is None
+    room.head.run(LOAD + "ringsum init")

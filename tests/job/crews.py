@@ -37,6 +37,7 @@ class Crew:
         (residuals := folder / f"residuals-{number}").mkdir()
         self._environment = {
             "RINGSUM_COORDINATOR": self._coordinator.url,
+            "RINGSUM_JOB": "default",
             "RINGSUM_WORKERS": str(workers),
             "RINGSUM_STATE_DIR": str(residuals),
             **environment,

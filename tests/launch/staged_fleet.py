@@ -15,6 +15,7 @@ from ringsum.core import reporting
 from ringsum.core.errors import LOST, Error
 from ringsum.launch import agent, board, crew, delegate, roster, rules
 from ringsum.launch.identity import Claim
+from ringsum.launch.reasons import After
 from ringsum.launch.roster import Terms, host_of
 from ringsum.launch.variables import Layout
 from ringsum.tools.cli import hosts as commands
@@ -135,9 +136,10 @@ class StagedFleet:
         with mock.patch.object(board._core, "Store", lambda *_: Store(self)):
             return board.Board("", "job", "a secret that is long enough")
 
-    def start(self, seated, spares="", per_host=1, restarts=3):
+    def start(self, seated, spares="", per_host=1, restarts=3, after=After.ALL):
         """Each letter names a host."""
         self.terms = Terms(len(seated), len(seated) // 2 + 1, per_host, restarts, 60, 15, Claim())
+        self.terms = self.terms._replace(after=after)
         for names in seated, spares:
             self.add(names)
             self.wait(30)

@@ -78,6 +78,7 @@ class Script(Worker):
             fleet.exports[script] = "half"
             yield from range(15)
             fleet.exports[script] = "whole"
+        fleet.parts.add((script, int(self.told["WORLD_SIZE"]), int(self.told["RANK"])))
         return 0
 
     @property
@@ -121,6 +122,7 @@ class TrainingFleet(StagedFleet):
         super().__init__(folder)
         self.dice, self.jobs, self.length = dice, dice.choice([1, 2]), dice.choice([40, 120])
         self.folders, self.exports, self.ring = defaultdict(Folder), {}, None
+        self.parts = set()
         self.sick, self.starts, self.pauses, self.goes_on = set(), [], [], True
 
     def tick(self):

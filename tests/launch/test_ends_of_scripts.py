@@ -4,6 +4,7 @@ import signal
 from types import SimpleNamespace
 
 import pytest
+from ringsum.launch.reasons import After
 from ringsum.tools.cli import orders
 from ringsum.tools.watch import State
 from staged_fleet import Worker, fleet  # noqa: F401
@@ -15,7 +16,7 @@ def end(workers):
         worker.exit(0)
 
 
-def test_an_export_that_is_cut_off_after_an_earlier_loss_is_left_to_the_resume(fleet):
+def test_an_export_that_is_cut_off_after_an_earlier_loss_runs_again(fleet):
     exporter, *_, lost = fleet.start("abcde")
     lost.is_silent = True
     fleet.wait(60)
@@ -26,7 +27,7 @@ def test_an_export_that_is_cut_off_after_an_earlier_loss_is_left_to_the_resume(f
     fleet.wait(6)
     end(fleet.stepping)
     fleet.wait(60)
-    assert (fleet.roster.generation, fleet.result()) == (0, 75)
+    assert (fleet.roster.generation, fleet.training) == (1, [*"bcd"])
 
 
 def come_past_the_job(fleet):
@@ -36,32 +37,58 @@ def come_past_the_job(fleet):
 
 
 @pytest.mark.parametrize("seconds_before", [0, 600])
-@pytest.mark.parametrize(("lost", "code", "words"), [("a", 75, "of a did"), ("c", 0, "without w2")])
-def test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0(
-    fleet, lost, seconds_before, code, words
+@pytest.mark.parametrize("lost", "ac")
+@pytest.mark.parametrize("after", After)
+def test_a_launch_succeeds_only_if_each_rank_that_it_needs_has_run_what_follows_its_job(
+    fleet, after, lost, seconds_before
 ):
-    fleet.start("abc")
+    fleet.start("abc", after=after)
     fleet.hosts[lost].is_silent = True
     fleet.wait(seconds_before)
     end(fleet.stepping)
     fleet.wait(60)
-    assert (fleet.roster.generation, fleet.result(), fleet.hosts["b"].code) == (0, code, code)
-    assert any(words in line for line in fleet.listing())
+    if (after, lost) == (After.LEADER, "c"):
+        assert fleet.roster.generation == 0 and "without w2" in " ".join(fleet.listing())
+    else:
+        assert fleet.hosts["b"].code is None and places(fleet) == {("0", "2"), ("1", "2")}
+        end(fleet.stepping)
+        fleet.wait(60)
+    assert (fleet.result(), fleet.hosts["b"].code) == (0, 0)
 
 
-@pytest.mark.parametrize("lost", "ac")
-@pytest.mark.parametrize(("spares", "ranks", "code"), [("d", "012", 0), ("", "", 75)])
+def test_with_no_restarts_a_launch_that_lacks_a_rank_after_its_job_fails_and_says_why(fleet):
+    *_, lost = fleet.start("abc", restarts=0)
+    lost.is_silent = True
+    end(fleet.stepping)
+    fleet.wait(60)
+    assert fleet.result() == 1 and "--after leader" in " ".join(fleet.listing())
+
+
+def places(fleet):
+    return {(worker.told["RANK"], worker.told["WORLD_SIZE"]) for worker in fleet.stepping}
+
+
+@pytest.mark.parametrize(
+    ("lost", "spares", "ranks", "code"),
+    [
+        ("a", "d", "012", 0),
+        ("c", "d", "012", 0),
+        ("a", "", "01", 0),
+        ("c", "", "01", 0),
+        ("ac", "", "", 75),
+    ],
+)
 def test_what_a_lost_host_had_begun_after_its_job_runs_again_with_all_ranks_or_none(
     fleet, lost, spares, ranks, code
 ):
     fleet.start("abc", spares)
     come_past_the_job(fleet)
-    fleet.hosts[lost].is_silent = True
+    for name in lost:
+        fleet.hosts[name].is_silent = True
     for worker in fleet.stepping:
         worker.exit(0)
     fleet.wait(60)
-    places = {(worker.told["RANK"], worker.told["WORLD_SIZE"]) for worker in fleet.stepping}
-    assert places == {(rank, "3") for rank in ranks}
+    assert places(fleet) == {(rank, str(len(ranks))) for rank in ranks}
     end(fleet.stepping)
     fleet.wait(60)
     assert fleet.result() == code

@@ -5,27 +5,7 @@ from pathlib import Path
 
 from open_bugs import given, is_open
 from staged_fleet import fleet  # noqa: F401
-from test_ends_of_scripts import end
 from test_spares_take_over import drain_and_get_stuck
-from test_whose_launch import launch
-
-
-@is_open("a-returning-host-is-refused")
-def test_a_host_may_return_after_a_reboot_with_another_date_in_its_command(fleet):
-    _, gone = launch(fleet, "ab", "monday", are_own=True, launch="7")
-    gone.is_silent = True
-    launch(fleet, "b", "tuesday", launch="7")
-    assert fleet.training == [*"ab"]
-
-
-@is_open("a-rerun-lacks-a-ranks-part")
-def test_a_launch_succeeds_only_if_each_rank_has_run_what_follows_its_job(fleet):
-    *_, lost = fleet.start("abc")
-    lost.is_silent = True
-    fleet.wait(60)
-    end(fleet.stepping)
-    fleet.wait(60)
-    assert fleet.result() != 0
 
 
 @is_open("a-pause-can-look-like-a-failure")

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from ringsum.core.errors import LOST
+from ringsum.launch.reasons import After
 from ringsum.launch.roster import host_of
 from staged_fleet import GRACE, Claim, Host, Terms, staged
 from staged_script import LEFT, Script, TrainingFleet
@@ -18,7 +19,7 @@ HELD, SECONDS_LEFT = 76, 300
 class Trial(TrainingFleet):
     """A batch script runs some commands in turn on all hosts, and is requeued when one stops."""
 
-    def __init__(self, folder, dice):
+    def __init__(self, folder, dice, after):
         super().__init__(folder, dice)
         self.size, self.per_host = dice.choice([2, 3, 3, 4]), dice.choice([1, 1, 2])
         self.names = [f"n{at}" for at in range(self.size + dice.choice([0, 1, 1, 2]))]
@@ -26,13 +27,15 @@ class Trial(TrainingFleet):
         self.naming = dice.choice(["", "{requeues}", "{requeues}-{script}"])
         self.has_own_arguments = "script" in self.naming and dice.random() < 0.5
         self.requeues, self.faults = 0, dice.randint(1, 5)
-        self.drained, self.wakings = {}, {}
+        self.drained, self.wakings, self.after = {}, {}, after
 
     def boot(self, name, script):
         launch = self.naming.format(requeues=self.requeues, script=script)
         claim = Claim("", launch, script + name * self.has_own_arguments, "allocation")
         terms = Terms(self.size, (self.size + 1) // 2, self.per_host, 9, 20, 10, claim)
-        self.hosts[name] = host = Host(self, name, terms._replace(is_requeued=self.requeues > 0))
+        self.hosts[name] = host = Host(
+            self, name, terms._replace(is_requeued=self.requeues > 0, after=self.after)
+        )
         host.script = script
         return host
 
@@ -58,6 +61,9 @@ class Trial(TrainingFleet):
         code = self.result()
         assert code in (0, LOST, *[HELD] * self.may_hold), f"the launch has ended with {code}"
         assert code or self.exports.get(script) == "whole", "it has succeeded with no export"
+        if self.after == After.ALL and not code:
+            ranks = range(self.roster.size * self.per_host)
+            assert {(script, len(ranks), rank) for rank in ranks} <= self.parts, "a part is missing"
         return not code
 
     @property
@@ -186,4 +192,5 @@ class Trial(TrainingFleet):
 
 @pytest.mark.parametrize("seed", sorted({*range(FIRST, FIRST + COUNT), *ONCE_FAILED}))
 def test_the_launcher_keeps_its_promises(tmp_path, monkeypatch, seed):
-    staged(Trial(tmp_path, random.Random(seed)), monkeypatch, Script, seed).run()
+    after = After.LEADER if seed % 3 == 0 else After.ALL
+    staged(Trial(tmp_path, random.Random(seed), after), monkeypatch, Script, seed).run()

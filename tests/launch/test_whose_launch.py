@@ -94,3 +94,36 @@ def test_a_hosts_next_stage_takes_no_seat_in_the_one_that_it_was_killed_or_drain
     assert (back.code, fleet.training) == (1, ["a"])
     launch(fleet, "b", "pretrain", are_own=True, launch="7")
     assert fleet.training == [*"ab"]
+
+
+def test_a_host_may_return_after_a_reboot_with_another_date_in_its_command(fleet):
+    _, gone = launch(fleet, "ab", "monday", are_own=True, launch="7")
+    gone.is_silent = True
+    launch(fleet, "b", "tuesday", launch="7", boot="second")
+    assert fleet.training == [*"ab"]
+
+
+def test_it_may_not_if_an_earlier_stage_had_the_launchs_name(fleet):
+    launch(fleet, "ab", "pretrain on monday", launch="7")
+    finish(fleet)
+    launch(fleet, "ab", "tune on monday", launch="7")[1].is_silent = True
+    (back,) = launch(fleet, "b", "pretrain on tuesday", launch="7", boot="second")
+    assert (back.code, fleet.training) == (1, ["a"])
+
+
+@pytest.mark.parametrize(
+    ("names", "boot", "code"), [("ab", "", 1), ("b", "second", 0), ("c", "", 0)]
+)
+def test_a_launch_that_its_own_hosts_give_again_says_that_it_ran_nothing(fleet, names, boot, code):
+    launch(fleet, "ab", "train", launch="7")
+    finish(fleet)
+    again = launch(fleet, names, "train", launch="7", boot=boot)
+    assert {(len(host.workers), host.code) for host in again} == {(0, code)}
+
+
+def test_workers_are_told_that_the_last_slurm_jobs_launch_is_over(fleet):
+    for host in launch(fleet, "ab", "train", allocation="70"):
+        assert "_RINGSUM_FOLLOWS" not in host.workers[0].told
+        host.is_silent = True
+    launch(fleet, "cd", "train", allocation="71")
+    assert [worker.told["_RINGSUM_FOLLOWS"] for worker in fleet.stepping] == ["70", "70"]

@@ -71,7 +71,7 @@ class Crew:
         self.offset, self.store, self.address = 0, None, f"{host}:7400"
         self.url = f"ringsum://{self.address}"
         os.environ.update(CHECK_RECORD=str(self.path), CHECK_WHO='{"name": "checker"}')
-        os.environ.update(RINGSUM_SECRET=SECRET)
+        os.environ.update(RINGSUM_SECRET=SECRET, RINGSUM_JOB="default")
 
     def start_store(self, keeps_data=False):
         """The coordinator. If there was one, it comes back empty, unless it keeps its data."""

@@ -405,7 +405,6 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         run,
         launch: Launch::default(),
         is_lockstep: false,
-        finished_commands: Vec::new(),
         ring: RingId { number: 1, nonce: fingerprint([run]) },
         quorum,
         start: Position::default(),

@@ -19,8 +19,6 @@ pub struct Peer {
     pub machine: u32,
     /// What its script or launcher calls its rank. Its place in a ring is another matter.
     pub number: Option<i64>,
-    /// A digest of its command line and folder. Zero if that is not to be compared.
-    pub command: u32,
     pub rack: String,
     pub address: SocketAddr,
     pub incarnation: Incarnation,
@@ -296,8 +294,6 @@ pub struct View {
     pub launch: Launch,
     /// See [`lockstep`](crate::lockstep).
     pub is_lockstep: bool,
-    /// Each [`Peer::command`] that has run an earlier job of this name to its end, oldest first.
-    pub finished_commands: Vec<u32>,
     pub ring: RingId,
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.

@@ -41,7 +41,6 @@ impl Ring {
                 host: String::new(),
                 machine: 0,
                 number: None,
-                command: 0,
                 rack: String::new(),
                 address,
                 incarnation,

@@ -390,10 +390,6 @@ impl Ring {
         py.detach(|| self.ring.close_as(finished));
     }
 
-    fn close_at_exit(&self, py: Python<'_>) {
-        py.detach(|| self.ring.close_at_exit());
-    }
-
     fn detach(&self, py: Python<'_>) {
         py.detach(|| self.ring.detach());
     }

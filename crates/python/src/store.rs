@@ -30,6 +30,10 @@ impl Store {
         Ok((version, value))
     }
 
+    fn init(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.runtime.block_on(self.store.init())).map_err(to_python)
+    }
+
     fn is_at(&self, py: Python<'_>, key: &str, version: u64) -> PyResult<bool> {
         py.detach(|| self.runtime.block_on(self.store.is_at(key, version))).map_err(to_python)
     }

@@ -34,10 +34,10 @@ pub struct Config {
     pub name: String,
     /// Its rank, as its script or launcher counts.
     pub number: Option<i64>,
-    /// A launcher has numbered this worker.
-    pub has_launcher: bool,
-    /// A digest of the command that runs this worker's script. In lockstep, 0 fits any of its jobs.
-    pub command: u32,
+    /// A digest of what its launcher says of this start. Each start finishes a job only once.
+    pub start: u64,
+    /// It may enter a job that its start has finished.
+    pub rejoins: bool,
     pub host: String,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.

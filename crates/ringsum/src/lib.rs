@@ -20,6 +20,7 @@ mod config;
 mod descriptors;
 mod desk;
 mod failpoint;
+mod finished;
 mod floats;
 mod job_config;
 mod log;
@@ -43,7 +44,6 @@ mod rpc;
 mod slice_memory;
 mod status;
 mod timeline;
-mod turns;
 mod watchdog;
 
 pub use backend::{
@@ -66,4 +66,4 @@ pub use watchdog::exit_if_lost;
 /// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+4");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+5");

@@ -42,7 +42,6 @@ impl Observer {
             host: String::new(),
             machine: 0,
             number: None,
-            command: 0,
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),

@@ -19,7 +19,8 @@ pub fn from_env() -> Result<Orders, Error> {
     } else {
         Predecessor::Unknown
     };
-    let mut orders = Orders { predecessor, ..Orders::default() };
+    let follows = variable("_RINGSUM_FOLLOWS").and_then(|id| id.parse().ok());
+    let mut orders = Orders { predecessor, follows, ..Orders::default() };
     if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {
         let seconds = value.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0);
         let seconds = seconds.ok_or_else(|| {

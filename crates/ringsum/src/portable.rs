@@ -202,7 +202,6 @@ pub fn peer((name, rack, address, incarnation): PeerOutline) -> Peer {
         host: String::new(),
         machine: 0,
         number: None,
-        command: 0,
         rack,
         address,
         incarnation: Incarnation(incarnation),

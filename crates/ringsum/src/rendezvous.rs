@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::rendezvous::{
-    Action, Closed, Event, Orders, Query, Refusal, Rendezvous, Reply, enrol_every,
+    Action, Event, Orders, Query, Refusal, Rendezvous, Reply, enrol_every,
 };
-use ringsum_protocol::{Founder, Peer, View};
+use ringsum_protocol::{Founder, Peer, Stored, View};
 use ringsum_secure::{random, socket_of};
 use ringsum_store::{StoreError, route_to};
 use tokio::sync::Notify;
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::Error;
 use crate::Level;
 use crate::config::Config;
+use crate::finished;
 use crate::job_config::JobConfig;
 use crate::net::{
     Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on,
@@ -31,7 +32,6 @@ use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
 use crate::status::RendezvousStatus;
-use crate::turns;
 
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// Less than a caller waits for its answer. It is tried again whenever it enrols.
@@ -54,13 +54,11 @@ pub async fn find_job(
     // Participants that gave up on a busy host and dialled again would only make it busier.
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let (launch, is_lockstep) = (config.launch, config.lockstep.is_some());
-    let turn = turns::count(config, None);
-    let closed = match turns::last_closed(config) {
-        None => closed_by_the_last_command(registry, &me.worker).await,
-        closed => closed,
-    };
-    let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
-        .after(Orders { launch, is_lockstep, turn, ..orders::from_env()? }, closed);
+    let start = (!config.rejoins).then_some(config.start);
+    let rendezvous = Rendezvous::new(me, config.quorum, job_config, random()).after(
+        Orders { launch, is_lockstep, start, ..orders::from_env()? },
+        finished::last_closed(config),
+    );
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
     let rendezvous = if has_missed_store { rendezvous.after_an_outage() } else { rendezvous };
     let driver = Driver {
@@ -91,18 +89,6 @@ pub async fn find_job(
     Ok((view, links))
 }
 
-/// Only `ringsum run` tells a shell's commands of one another. Under any other, the store does.
-async fn closed_by_the_last_command(registry: &Registry, me: &Peer) -> Option<Closed> {
-    if me.command == 0 {
-        return None;
-    }
-    let note = registry.note().await.ok()?;
-    if note.finished_commands.is_empty() && note.closed.is_empty() {
-        return None;
-    }
-    note.closed_for(me, &*registry.peek_view().await.ok()??)
-}
-
 /// For the end of an error that a wrong address could explain.
 pub fn must_be_dialled(ours: SocketAddr) -> String {
     format!("the others must be able to dial this worker at {ours} (see RINGSUM_LISTEN)")
@@ -128,22 +114,34 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
-        let mut has_warned = false;
+        let (mut has_warned, mut is_admitted) = (false, false);
         loop {
             self.rendezvous.lock().look_for_a_death(|member| self.has_ended(member));
             self.rendezvous.lock().note_occupancy(occupancy::is_held(self.config));
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
-            if !has_warned && self.rendezvous.lock().is_waiting_out_refusals() {
+            if !has_warned && self.rendezvous.lock().is_waiting_on_a_doubt() {
                 has_warned = true;
                 self.warn();
             }
             let outcome = match action {
-                Action::PeekView => registry.peek_view().await.map(Event::View),
-                Action::ReadView => registry.view().await.map(Event::Stored),
-                Action::Challenge => {
-                    registry.challenge().await.map(|(stored, id)| Event::Challenged(stored, id))
+                // Each search begins with this action, and so does each try after an outage.
+                Action::PeekView if !is_admitted => {
+                    match finished::bars(self.config, &registry.store).await {
+                        Ok(true) => return Err(self.explain(Refusal::Finished)),
+                        Ok(false) => {
+                            is_admitted = true;
+                            registry.peek_view().await.map(Event::View)
+                        }
+                        Err(error) => Err(error),
+                    }
                 }
+                Action::PeekView => registry.peek_view().await.map(Event::View),
+                Action::ReadView => self.read_view().await,
+                Action::Challenge => self.challenge().await,
                 Action::SwapView { version, view } => {
+                    if self.rendezvous.lock().has_outwaited_the_store() {
+                        _ = registry.store.init().await;
+                    }
                     registry.swap_view(version, &view).await.map(Event::Swapped)
                 }
                 Action::ReadNote => registry.note().await.map(Event::Note),
@@ -172,6 +170,29 @@ impl Driver<'_> {
                 Err(error) => return Err(Error::Join(error.to_string())),
             };
         }
+    }
+
+    async fn read_view(&self) -> Result<Event, StoreError> {
+        let stored = self.registry.view().await?;
+        self.judge_the_store(&stored).await?;
+        Ok(Event::Stored(stored))
+    }
+
+    async fn challenge(&self) -> Result<Event, StoreError> {
+        let (stored, challenge) = self.registry.challenge().await?;
+        self.judge_the_store(&stored).await?;
+        Ok(Event::Challenged(stored, challenge))
+    }
+
+    /// A `Job` needs no such care, since its folder admits only one run.
+    async fn judge_the_store(&self, stored: &Stored) -> Result<(), StoreError> {
+        let may_hide_a_run = stored.view.is_none() || stored.may_be_rolled_back;
+        let age = match may_hide_a_run && self.config.desk.is_none() {
+            true => self.registry.store.age_without_init().await?,
+            false => None,
+        };
+        self.rendezvous.lock().note_new_store(age);
+        Ok(())
     }
 
     /// Another release's view names no machines, so its addresses stand for them.
@@ -345,12 +366,13 @@ impl Driver<'_> {
                  generation {}. End this worker, or give it that RINGSUM_GENERATION if it is new",
                 self.config.launch.generation, other.name, theirs.generation
             )),
-            Refusal::Beyond(other) => self.refused(format!(
-                "{} has finished a job of this name and gone on to another like it, which a \
-                 restart would enter with the earlier one's data. Give each job a name of its own \
-                 with job=, and have a restart skip those that are done",
-                other.name
-            )),
+            Refusal::Finished => self.refused(
+                "this launch has finished that job, and a name serves one job. Give each of a \
+                 script's jobs its own job=, and have a restart skip those that are done. To run it \
+                 again, give all workers a larger RINGSUM_GENERATION. To return to it, give \
+                 rejoin=True or RINGSUM_REJOIN=1"
+                    .to_owned(),
+            ),
             Refusal::Conflict(why) => self.refused(why),
         }
     }

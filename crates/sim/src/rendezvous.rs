@@ -35,6 +35,8 @@ pub struct Figures {
     /// The workers entered an earlier run that had seemed dead.
     pub found_it_alive: bool,
     pub outwaited_silence: bool,
+    pub found_its_name_spent: bool,
+    pub outwaited_a_new_store: bool,
 }
 
 /// What has become of the run that the store holds at first.
@@ -68,6 +70,8 @@ enum Earlier {
 }
 
 const EARLIER_RUN: u64 = 0;
+/// Of all our workers.
+const START: u64 = 1;
 /// As many rounds as the earlier run has made.
 const ROUNDS: u64 = 10;
 
@@ -104,6 +108,8 @@ struct World {
     host: (u64, Option<(Peer, Launch)>),
     earlier: Option<(Earlier, Arc<View>)>,
     note: RunNote,
+    /// The store is empty, and hides a run whose lease may last until then, or someone says not.
+    hides_a_run_until: Option<Duration>,
     store_down_until: Duration,
     lossy_until: Duration,
     /// When the last arrival or fault is over.
@@ -129,6 +135,7 @@ pub fn simulate(seed: u64) -> Figures {
         host: (0, None),
         earlier: None,
         note: RunNote::default(),
+        hides_a_run_until: None,
         store_down_until: Duration::ZERO,
         lossy_until: Duration::ZERO,
         calm_from: spread,
@@ -136,6 +143,12 @@ pub fn simulate(seed: u64) -> Figures {
     };
     if world.rng.percent(50) {
         world.leave_an_earlier_run();
+    } else if workers <= 12 && misfit.is_none() && seed.is_multiple_of(16) {
+        world.hides_a_run_until = Some(SILENT_FOR / (1 + (seed / 16 % 4) as u32));
+    }
+    // That run may have been finished by our own start, as when a script has two jobs of one name.
+    if !world.note.closed.is_empty() && workers <= 12 {
+        world.note.finish(START + seed % 4, ROUNDS);
     }
     for happening in (0..workers).map(Happening::Start).chain((0..faults).map(|_| Happening::Fault))
     {
@@ -169,6 +182,8 @@ impl World {
                 Ok(view) => {
                     let is_stored = self.view.1.as_ref().is_some_and(|ours| ours.run == view.run);
                     promise!("one side", is_stored, "a worker is in a run that was replaced");
+                    let is_spent = self.note.finished_by == Some(START);
+                    promise!("exactly once", !is_spent, "a name has served a second job");
                     promise!("agreement", self.misfit.is_none(), "a job started with a misfit");
                     let is_alive = matches!(
                         self.earlier,
@@ -177,6 +192,11 @@ impl World {
                     let is_in_it = view.run == EARLIER_RUN;
                     promise!("one side", is_in_it == is_alive, "a worker is in the wrong run");
                     self.figures.found_it_alive |= is_alive;
+                }
+                Err(Refusal::Finished) => {
+                    let is_spent = self.note.finished_by == Some(START);
+                    promise!("recovery", is_spent, "a name is refused that has served no job");
+                    self.figures.found_its_name_spent = true;
                 }
                 Err(why) => promise!("recovery", self.misfit.is_some(), "refused: {why:?}"),
             }
@@ -193,7 +213,6 @@ impl World {
             host: String::new(),
             machine: 0,
             number: None,
-            command: 0,
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::LOCALHOST, name as u16)),
             incarnation: Incarnation(self.rng.bits() << 16 | name as u64),
@@ -255,7 +274,13 @@ impl World {
     /// How much longer the earlier run may keep the workers searching.
     fn time_to_judge(&self) -> Duration {
         let second = Duration::from_secs(1);
-        let Some((earlier, _)) = self.earlier else { return Duration::ZERO };
+        let Some((earlier, _)) = self.earlier else {
+            return self.hides_a_run_until.map_or(Duration::ZERO, |until| until + 2 * second);
+        };
+        if self.note.finished_by == Some(START) {
+            // Each worker learns it as the host, after the others have found the last host gone.
+            return (6 * CALL_TIMEOUT + second) * (1 + self.quorum.workers as u32);
+        }
         match earlier {
             Earlier::Killed | Earlier::Moved { stays: Some(_) } | Earlier::Closing { .. } => {
                 REFUSED_FOR + 2 * second
@@ -319,7 +344,7 @@ impl World {
         let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
         let generation = u64::from(earlier == Some(Earlier::Lost { is_requeued: true }));
         let launch = Launch { generation, ..Launch::default() };
-        let orders = Orders { launch, ..Orders::default() };
+        let orders = Orders { launch, start: Some(START), ..Orders::default() };
         let closed = matches!(earlier, Some(Earlier::Closing { .. }))
             .then_some(Closed { run: EARLIER_RUN, round: ROUNDS });
         let rendezvous =
@@ -356,6 +381,7 @@ impl World {
     fn advance(&mut self, who: Incarnation, number: u64, event: Event) {
         let (now, is_dead_here) = (self.now, self.has_died_on_the_machine_of(who));
         let earlier = self.earlier.as_ref().map(|(_, view)| view.clone());
+        let has_no_init = self.hides_a_run_until.is_some_and(|it| it == SILENT_FOR || now < it);
         let Some(process) = self.process(who) else { return };
         if process.actions != number || process.found.is_some() {
             return;
@@ -372,6 +398,7 @@ impl World {
                 && (is_dead_here || !is_earlier)
         };
         process.rendezvous.look_for_a_death(is_dead);
+        process.rendezvous.note_new_store(has_no_init.then_some(now));
         let action = process.rendezvous.advance(event, now);
         (process.actions, process.is_waiting) = (number + 1, matches!(action, Action::Wait(_)));
         let delay = self.rng.up_to(LATENCY);
@@ -470,6 +497,9 @@ impl World {
                     }
                 };
                 promise!("one side", !is_alive, "a run was replaced that is {earlier:?}");
+                let is_hidden = self.hides_a_run_until.is_some_and(|until| self.now < until);
+                promise!("one side", !is_hidden, "a run has begun beside one that the store hides");
+                self.figures.outwaited_a_new_store |= self.hides_a_run_until.is_some();
                 self.figures.outwaited_silence |=
                     earlier == Some(Earlier::Lost { is_requeued: false });
                 self.view = (self.rng.bits(), Some(view));

@@ -13,4 +13,6 @@ fn all_workers_soon_have_one_view_whatever_fails_meanwhile() {
     assert!(reached(|run| run.refusals > 0) > 100);
     assert!(reached(|run| run.found_it_alive) > 100);
     assert!(reached(|run| run.outwaited_silence) > 100);
+    assert!(reached(|run| run.found_its_name_spent) > 100);
+    assert!(reached(|run| run.outwaited_a_new_store) > 100);
 }

@@ -25,6 +25,8 @@ pub use url::{is_another_live_store, route_to};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
 pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;
+/// Holds any value once someone has said that the store hides no run. All secrets share it.
+const INIT_KEY: &str = "ringsum/init";
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a key holds.
@@ -166,6 +168,25 @@ impl Store {
             Client::Embedded(client) => Ok(client.age_at(key, version).await?.is_some()),
             Client::Etcd(client) => client.is_at(key, version).await,
         }
+    }
+
+    /// Says that no run is going on which began on an earlier store, or on data that this has lost.
+    pub async fn init(&self) -> Result<(), StoreError> {
+        let entry = self.find(INIT_KEY).await?.unchecked();
+        if entry.value.is_none() {
+            self.swap(INIT_KEY, entry.version, &[]).await?;
+        }
+        Ok(())
+    }
+
+    /// How long the store has been up at least. `None` after [`init`](Self::init), and for an etcd
+    /// on loopback, whose workers can see one another on their machine.
+    pub async fn age_without_init(&self) -> Result<Option<Duration>, StoreError> {
+        let entry = self.find(INIT_KEY).await?.unchecked();
+        if entry.value.is_some() || self.is_shared() && self.local_ip().await?.is_loopback() {
+            return Ok(None);
+        }
+        Ok(Some(self.age_at(INIT_KEY, entry.version).await.unwrap_or_default()))
     }
 
     /// How full etcd was when a guarded key was last read or inspected, if it said.

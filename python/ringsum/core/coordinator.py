@@ -7,6 +7,9 @@ from ringsum.core.addresses import socket_address
 from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url
 
+served_here: set[str] = set()
+"""The URLs of the coordinators that this process has started."""
+
 
 class Coordinator:
     """Where workers meet and record changes of ring. It serves from native threads until closed.
@@ -32,6 +35,7 @@ class Coordinator:
         folder = None if data_dir is None else os.path.expanduser(data_dir)
         self._core = _core.Coordinator(address, secret, folder)
         self.url = f"ringsum://{self._core.address}"
+        served_here.add(self.url)
 
     def close(self) -> None:
         self._core.close()

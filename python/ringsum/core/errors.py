@@ -20,6 +20,14 @@ class SettingError(JoinError, ValueError):
     """A setting is missing or makes no sense."""
 
 
+class NameSpent(JoinError, SystemExit):
+    """This launch has finished a job of that name. Uncaught, it ends the process with code 70."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.code = BROKEN
+
+
 class RingDead(Error):
     """This ring can never commit again. Unless the job has finished, start it from a checkpoint."""
 

@@ -48,14 +48,10 @@ class Handle:
         self.pending = pending
         return self._calling
 
-    def close(self, *, at_exit: bool = False) -> None:
+    def close(self) -> None:
         if os.getpid() == self._pid:
             self.seat = None
-            has_failed = is_failure(sys.exc_info()[1])
-            if at_exit and not has_failed:
-                self.core.close_at_exit()
-            else:
-                self.core.close(not has_failed)
+            self.core.close(not is_failure(sys.exc_info()[1]))
             self._finish_record()
 
     def detach(self) -> None:
@@ -94,7 +90,7 @@ def _close_at_exit() -> None:
         if crashed:
             handle.detach()
         else:
-            handle.close(at_exit=True)
+            handle.close()
 
 
 class _Inherited:

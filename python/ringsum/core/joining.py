@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core import launchers
-from ringsum.core.errors import JoinError, RingDead, SettingError
+from ringsum.core.coordinator import served_here
+from ringsum.core.errors import JoinError, NameSpent, RingDead, SettingError
 from ringsum.core.options import Options
 from ringsum.core.record import Scribe
 from ringsum.core.reporting import report_formed, report_joining, report_lockstep
@@ -87,7 +88,8 @@ def join(
     given = {"coordinator": coordinator, "name": name, "workers": workers, "bits": bits, **options}
     settings = resolve(shares_model=access is not None, **given)
     if not (options.get("job") or os.environ.get("RINGSUM_JOB")):
-        launchers.refuse_a_nameless_launch(settings.workers)
+        has_own_store = settings.coordinator in served_here
+        launchers.refuse_a_nameless_launch(settings.workers, has_own_store=has_own_store)
     checked = {key: _shape(key, shape) for key, shape in shapes.items()}
     exact, divisor = set(exact), options.get("divisor")
     widths = _widths(checked, exact, options.get("tensor_bits") or {}, settings)
@@ -125,6 +127,9 @@ def join(
         is_spoilt = watched and (watched.is_half_written or (watched.has_loaded and not is_first))
         if watched and is_spoilt and (digest := watched.digest()) is not None:
             _overwritten.add(digest)
+        if type(error) is JoinError and "a name serves one job" in str(error):
+            logger.error("%s", error)  # Python prints no `SystemExit`.
+            raise NameSpent(str(error)) from None
         if type(error) is JoinError and "workers have arrived" in str(error):
             error.args = (f"{error}{launchers.origin_of(settings.job, settings.workers)}",)
         raise

@@ -4,12 +4,10 @@ The script's word comes first, then `RINGSUM_` variables, then the innermost lau
 that did not give a worker its rank says nothing about the size of its job.
 """
 
-import multiprocessing
+import hashlib
 import os
 import re
 import socket
-import sys
-import zlib
 from typing import NamedTuple
 
 from ringsum.core.errors import SettingError
@@ -18,8 +16,8 @@ DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
 """`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
 GENERATIONS = 10**12
 """A requeue counts for so many. A generation may be a Unix time, in seconds."""
-_FIRST_FOLDER = os.path.realpath("/proc/self/cwd")
-"""Unlike `getcwd`, that does not fail in a folder that has been removed."""
+START = "_RINGSUM_START"
+"""`ringsum run` draws it for each start of a worker."""
 
 # The variables that hold a rank and a size, innermost launcher first.
 _VARIABLES = (
@@ -95,20 +93,35 @@ def job_name(workers: int | None = None) -> str:
     return ".".join(_naming_variables(workers).values()) or "default"
 
 
-def refuse_a_nameless_launch(workers: int) -> None:
-    """MPICH's mpiexec gives all its launches the same variables, so two would sum together."""
-    mpi = [it for it in _launchers() if it.variables[0] in ("PMI_RANK", "OMPI_COMM_WORLD_RANK")]
-    if mpi and not _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:
-        raise SettingError(
-            f"this worker's launcher ({mpi[0]}) does not say which job it has started, so it "
-            "could sum with another's workers. Give each job a name of its own in RINGSUM_JOB"
-        )
+def refuse_a_nameless_launch(workers: int, *, has_own_store: bool = False) -> None:
+    """For a job that was given no name. Its default must be its own, and the same on all workers.
+
+    A script that serves its own store shares that with no other job.
+    """
+    variables, inner = _naming_variables(workers), _innermost()
+    is_mpi = any(it.variables[0] in ("PMI_RANK", "OMPI_COMM_WORLD_RANK") for it in _launchers())
+    is_on_one_machine = _is_on_one_machine() or variables.get("MASTER_ADDR") == socket.gethostname()
+    has_the_step = "SLURM_STEP_ID" in variables
+    if not variables.keys() - {"SLURM_JOB_ID"}:
+        if has_own_store and not is_mpi:
+            return
+        who = f"this worker's launcher ({inner}) does not say" if inner else "nothing says"
+        why = f"{who} which job it is of, so it could sum with another job's workers"
+    elif "MASTER_ADDR" in variables and not (is_on_one_machine or has_the_step):
+        why = "only MASTER_ADDR would name this job, and each machine may spell that otherwise"
+    elif _get("SLURM_STEP_ID") and not (is_on_one_machine or has_the_step or is_mpi):
+        why = "several sruns start this job's workers, and each may name it otherwise"
+    else:
+        return
+    raise SettingError(f"{why}. Give each job a name of its own, in RINGSUM_JOB or job=")
 
 
 def name_for_a_group(workers: int) -> str:
     """The name that a process group's rank 0 tells the others. No launcher may know of them."""
-    if _get("RINGSUM_WORKERS") or _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:
+    if _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:
         return job_name(workers)
+    if _number("RINGSUM_WORKERS") not in (None, workers):  # The job has other groups too.
+        refuse_a_nameless_launch(workers)
     launch = _meeting_place().values() or (socket.gethostname(), str(os.getpid()))
     return ".".join([job_name(workers), *launch])
 
@@ -117,10 +130,9 @@ def origin_of(job: str, workers: int) -> str:
     """For an error's end. Workers that different launches have started wait in different jobs."""
     if job != job_name(workers) or not (variables := _naming_variables(workers)):
         return ""
-    spelling = " or they spell that address differently," if "MASTER_ADDR" in variables else ""
     return (
         f". The job's name comes from {' and '.join(variables)}. If several launches start its "
-        f"workers,{spelling} give them all one RINGSUM_JOB"
+        "workers, give them all one RINGSUM_JOB"
     )
 
 
@@ -159,20 +171,20 @@ def _those_set(*keys: str) -> dict[str, str]:
     return {key: value for key in keys if (value := _get(key))}
 
 
-def has_given_a_rank() -> bool:
-    """Such a process's second `join` is for its next job, and is no return to the first."""
-    named = rank_in(_get("RINGSUM_NAME") or "")
-    return bool(_launchers() or _get("RINGSUM_RANK")) or named is not None
+def _is_on_one_machine() -> bool:
+    return _number("LOCAL_WORLD_SIZE") == (_number("WORLD_SIZE") or -1)
 
 
-def command(*, lockstep: bool) -> int:
-    """A digest of what a shell ran, and where. The script may since have moved, or spawned us.
-
-    It is 0 for a lockstep rank that the script has spawned, perhaps for this job alone.
-    """
-    is_spawned = multiprocessing.parent_process() is not None
-    words = sys.argv if is_spawned else sys.orig_argv
-    return 0 if is_spawned and lockstep else zlib.crc32(ascii((words, _FIRST_FOLDER)).encode())
+def start_id(launch: Start, workers: int, *, lockstep: bool) -> int:
+    """A digest of what launchers say of this worker's start, which finishes a job only once."""
+    said = _those_set(START, "RINGSUM_RESTART_COUNT", "TORCHELASTIC_RESTART_COUNT")
+    said |= _naming_variables(workers)
+    inner = _innermost()
+    has_started_all = inner and inner.variables[0] == "RANK" and (inner.size or 0) >= workers
+    # Outside lockstep, one machine's torchrun may be started again while the others go on.
+    if has_started_all and (lockstep or _is_on_one_machine()):
+        said |= _those_set("TORCHELASTIC_ERROR_FILE")  # It is in a new folder each time.
+    return int.from_bytes(hashlib.sha256(ascii((launch, said)).encode()).digest()[:8], "little")
 
 
 def is_restart() -> bool:
@@ -183,11 +195,16 @@ def is_restart() -> bool:
 
 def start(generation: int, *, lockstep: bool) -> Start:
     """`generation` is the script's or `RINGSUM_GENERATION`, which a requeue sets back to 0."""
-    launch = int(re.sub(r"\D", "", _get("SLURM_JOB_ID") or "")[:18] or 0)
+    launch = launch_id(_get("SLURM_JOB_ID") or "")
     requeues = _number("SLURM_RESTART_COUNT") or 0
     # Any other job goes on while one machine's torchrun restarts its workers.
     restarts = _number("TORCHELASTIC_RESTART_COUNT") if lockstep else None
     return Start(launch, requeues * GENERATIONS + generation, restarts or 0)
+
+
+def launch_id(allocation: str) -> int:
+    """Of a Slurm job. It is 0 outside Slurm."""
+    return int(re.sub(r"\D", "", allocation)[:18] or 0)
 
 
 def rank_in(name: str) -> int | None:

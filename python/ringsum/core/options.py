@@ -68,6 +68,11 @@ class Recovery(TypedDict, total=False):
     """False lets the process outlive that, as workers that are threads need."""
     generation: int | None
     """How often the launcher has started the whole job again. A larger one replaces a run."""
+    # Gains a worker that returns to a job after `leave()` or `close()`, or runs it again. Off since
+    # a restart could then enter a later job of the same name. Turn it on if every `join` of this
+    # name is for one job. See journal/a-name-serves-one-job.md.
+    rejoin: bool | None
+    """This worker may enter a job that it has finished."""
     min_workers: int | None
     """Fewer than this refuse to go on. By default a majority of `workers`."""
     state_dir: str | os.PathLike[str] | None

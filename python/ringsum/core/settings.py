@@ -34,8 +34,6 @@ class Settings:
     name: str
     rank: int | None
     """The script's, the launcher's, or that of a name like w3."""
-    has_launcher: bool
-    command: int
     workers: int
     host: str
     rack: str
@@ -66,6 +64,8 @@ class Settings:
     exit_on_loss: bool
     record: str | None
     start: launchers.Start
+    start_id: int
+    rejoin: bool
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_workers <= self.workers:
@@ -146,13 +146,12 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         may_skip = workers >= _FEWEST_THAT_SKIP_UNASKED or given.get("repeats_work")
         straggler_wait = setting("straggler_wait", _wait, None if may_skip else math.inf)
         heartbeat = 3.0
+    start = launchers.start(setting("generation", _count, 0), lockstep=lockstep)
     return Settings(
         coordinator=coordinator,
         job=setting("job", str, launchers.job_name(workers)),
         name=place.name or required("name", str),
         rank=place.rank,
-        has_launcher="rank" in said or launchers.has_given_a_rank(),
-        command=launchers.command(lockstep=lockstep),
         workers=workers,
         host=setting("host", str, socket.gethostname()),
         rack=setting("rack", str, ""),
@@ -180,7 +179,9 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         patience=patience,
         exit_on_loss=setting("exit_on_loss", _switch, True),
         record=setting("record", _record),
-        start=launchers.start(setting("generation", _count, 0), lockstep=lockstep),
+        start=start,
+        start_id=launchers.start_id(start, workers, lockstep=lockstep),
+        rejoin=setting("rejoin", _switch, False),
     )
 
 

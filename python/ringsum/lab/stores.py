@@ -8,11 +8,13 @@ import time
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from contextlib import suppress
 from enum import Enum
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
+from ringsum import _core
 from ringsum.lab.errors import LabError, find_program
 from ringsum.lab.site import Site
 from ringsum.launch.process import Process
@@ -26,7 +28,8 @@ class Store(ABC):
     url: str
     members: dict[str, Process]
 
-    def __init__(self) -> None:
+    def __init__(self, secret: str) -> None:
+        self._secret, self._is_new = secret, True
         self._logs = defaultdict[str, deque[str]](lambda: deque(maxlen=_LINES_KEPT))
         """Each member's latest lines, which are of interest only when it fails."""
 
@@ -43,6 +46,10 @@ class Store(ABC):
             if time.monotonic() > deadline:
                 raise self._failure(f"no answer in {_START_SECONDS:.0f} s", self.members)
             time.sleep(_POLL_SECONDS)
+        while self._is_new and not self.url.partition("//")[2].startswith("127."):
+            with next(iter(self.members.values())).on_its_host(), suppress(ConnectionError):
+                _core.Store(self.url, self._secret).init()
+                self._is_new = False
 
     @abstractmethod
     def answers(self) -> bool: ...
@@ -59,7 +66,7 @@ class CoordinatorStore(Store):
     HOSTS = ("coordinator",)
 
     def __init__(self, site: Site, secret: str, has_disk: bool) -> None:
-        super().__init__()
+        super().__init__(secret)
         (name,) = self.HOSTS
         self._address = (site.address(name), site.reserve_port(name))
         listen = "{}:{}".format(*self._address)
@@ -81,8 +88,8 @@ class CoordinatorStore(Store):
 class EtcdStore(Store):
     HOSTS = ("etcd0", "etcd1", "etcd2")
 
-    def __init__(self, site: Site) -> None:
-        super().__init__()
+    def __init__(self, site: Site, secret: str) -> None:
+        super().__init__(secret)
         etcd = find_program("etcd", "etcd-server")
         self._clients = {n: f"{site.address(n)}:{site.reserve_port(n)}" for n in self.HOSTS}
         peers = {n: f"http://{site.address(n)}:{site.reserve_port(n)}" for n in self.HOSTS}
@@ -162,5 +169,7 @@ class StoreKind(str, Enum):
 
     def create(self, site: Site, secret: str, has_disk: bool = False) -> Store:
         return (
-            EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret, has_disk)
+            EtcdStore(site, secret)
+            if self is StoreKind.ETCD
+            else CoordinatorStore(site, secret, has_disk)
         )

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from contextlib import closing
 
 from ringsum.core.errors import LOST, Error
+from ringsum.core.launchers import launch_id
 from ringsum.core.names import some_of
 from ringsum.core.reporting import WORKER
 from ringsum.launch import rules
@@ -210,6 +211,10 @@ class Agent:
             "TORCHELASTIC_RESTART_COUNT": str(self._seat.restart_count),
             "TORCHELASTIC_MAX_RESTARTS": str(self._terms.restarts),
         }
+        # Generations of two Slurm jobs are not compared, so only agents know that the last is over.
+        others = [it.claim.allocation for it in roster.earlier if it.opened != 0]
+        if others and others[-1] != self._terms.claim.allocation:
+            env["_RINGSUM_FOLLOWS"] = str(launch_id(others[-1]))
         workers = [
             Process(self._supervisor, own[WORKER], self._command, env | own, self._output)
             for own in (layout.own(at, index) for index in range(layout.workers))
@@ -217,7 +222,7 @@ class Agent:
         crew = Crew(workers, folder, self._say)
         crew.is_all_of_the_job, crew.forgives_after = False, rules.FORGIVES_AFTER_SECONDS
         crew.grace, crew.knows_the_past = self._grace, roster.opened is not None
-        crew.progress.opened = roster.opened or 0
+        crew.progress.opened, crew.after = roster.opened or 0, self._terms.after
         return crew
 
     def _stand_up(self) -> None:

@@ -23,7 +23,7 @@ from ringsum.core.reporting import (
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
 from ringsum.launch.progress import HAS_PAUSED, Progress
-from ringsum.launch.reasons import Fate, is_past_a_job
+from ringsum.launch.reasons import After, Fate, is_past_a_job
 
 _FIRST = "w0"
 _LAST_WORDS_SECONDS = 3.0
@@ -54,6 +54,7 @@ class Crew:
         """How often a worker may be started again alone."""
         self.forgives_after = math.inf
         """A run of so many seconds starts its worker's count afresh."""
+        self.after = After.LEADER
         self.is_all_of_the_job = True
         self.is_told_whole = self.is_told_over = False
         self.is_told_paused = self.is_told_of_a_result = self.is_told_of_a_rendezvous = False
@@ -110,7 +111,7 @@ class Crew:
         if self._past_at_a_signal:
             return Fate.STOPPED
         if finishers := self.progress.finishers:
-            needed = [*finishers, *(worker for worker in self.workers if worker.name == _FIRST)]
+            needed = [*finishers, *filter(self.is_needed, self.workers)]
         elif self.is_stopping or self.is_paused or self.is_lost:
             return Fate.STOPPED
         else:
@@ -163,6 +164,10 @@ class Crew:
     @property
     def has_a_newcomer(self) -> bool:
         return not {*self._waiting} <= self.formed
+
+    def is_needed(self, worker: Process) -> bool:
+        """Whether the launch needs what its script does after a `Job`."""
+        return self.after == After.ALL or worker.name == _FIRST
 
     def start(self) -> None:
         """Starts all the workers, as a new generation."""
@@ -341,7 +346,7 @@ class Crew:
             return True
         # What follows a `Job`, such as rank 0's export, needs nobody else.
         was_killed = _as_a_shell_gives(self._failures[failed]) > 128
-        is_owed = was_killed if failed in self.progress.finishers else failed.name == _FIRST
+        is_owed = was_killed if failed in self.progress.finishers else self.is_needed(failed)
         if is_owed and is_past_a_job(self.progress.stage):
             return False
         has_ended = any(worker.returncode in (0, BROKEN) for worker in self.workers)

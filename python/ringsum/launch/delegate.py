@@ -154,6 +154,11 @@ class Delegate:
         if not (outcome := found.end_for(self._agent, self._terms.claim, self._launch)):
             return None
         if outcome.identity == found.identity:
+            if not self.roster and found.is_repeated_by(self._agent, self._terms.claim):
+                raise SettingError(
+                    f"--launch {found.claim.launch} has already succeeded on this host, so nothing "
+                    "has been run. To run the command again, give it a new --launch"
+                )
             return found
         end = replace(found, phase=ENDED, result=outcome.result, failure=outcome.failure)
         end.present = []
@@ -230,8 +235,8 @@ def _refusal(own: Claim, other: Claim, host: str) -> str:
         f"this agent has another command than that on {host}, and may be of another launch. Give "
         "every host the same, or each launch a --launch of its own. Within that, hosts with "
         "different names may differ in their commands, if one srun starts them all or none does. "
-        "A host must come back with the command that it had, so let the script make any date or "
-        "temporary name"
+        "A host must come back with the command that it had, unless it has rebooted and no earlier "
+        "stage had this --launch"
     )
 
 

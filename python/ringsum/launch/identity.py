@@ -1,10 +1,12 @@
 """Which launch an agent is of.
 
 Agents are of one launch if they have the same name for it, options and command. Only a name lets
-hosts differ in their commands, and even then a host has one command in a launch.
+hosts differ in their commands, and even then a host has one command until it reboots.
 """
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from ringsum.launch.reasons import Result, exit_code
@@ -22,6 +24,8 @@ class Claim(NamedTuple):
     allocation: str = ""
     step: str = ""
     """Slurm's job, which a requeue keeps, and its `srun`."""
+    boot: str = ""
+    """Names this life of the agent's machine or container."""
 
     @property
     def kind(self) -> tuple[str, str]:
@@ -30,6 +34,15 @@ class Claim(NamedTuple):
     @property
     def srun(self) -> tuple[str, str]:
         return self.allocation, self.step
+
+
+def this_boot() -> str:
+    """The kernel's, with the time at which process 1 began, which is new in each container."""
+    parts = []
+    with suppress(OSError):
+        parts.append(Path("/proc/sys/kernel/random/boot_id").read_text()[:8])
+        parts.append(Path("/proc/1/stat").read_text().rpartition(") ")[2].split()[19])
+    return ".".join(parts)
 
 
 class Outcome(NamedTuple):

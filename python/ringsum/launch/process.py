@@ -1,11 +1,13 @@
 """A named process of a job, a worker or a member of the store, and the ways that it can fail."""
 
+import secrets
 import signal
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
+from ringsum.core.launchers import START
 from ringsum.launch.supervisor import Child, Supervisor
 
 Output = Callable[[str, str, bool], None]
@@ -57,7 +59,7 @@ class Process:
         """Starts a run. `extra_env` holds for this run alone."""
         if self.running:
             raise RuntimeError(f"{self.name} is already running")
-        env = {**self.env, **(extra_env or {})}
+        env = {**self.env, **(extra_env or {}), START: secrets.token_hex(8)}
         self._early_warnings = warnings = list[int]()
         with self.on_its_host():
             self._child = self._supervisor.spawn(self.command, env, self._on_line)

@@ -9,6 +9,8 @@ from enum import Enum
 from ringsum.core.errors import LOST
 from ringsum.core.names import some_of
 
+IF_ONLY_RANK_0 = "If only rank 0 has work after the Job, say so with --after leader"
+
 
 class Fate(str, Enum):
     """What has become of a host's workers. Their crew states it."""
@@ -31,6 +33,13 @@ class Cause(str, Enum):
     SIGNAL = "signal"
     WARNING = "warning"
     """A worker has quit on a warning of a time limit, which holds for all hosts."""
+
+
+class After(str, Enum):
+    """Whose script must run to its end after a `Job`, for the launch to succeed."""
+
+    ALL = "all"
+    LEADER = "leader"
 
 
 class Result(str, Enum):

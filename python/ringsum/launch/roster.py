@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from ringsum.launch.identity import Claim, Outcome, jobs_opened
-from ringsum.launch.reasons import Cause, Fate, Result, exit_code
+from ringsum.launch.reasons import After, Cause, Fate, Result, exit_code
 
 GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
 """Before a generation; in it; once it has its result, and some workers still run; afterwards."""
@@ -28,6 +28,7 @@ class Terms(NamedTuple):
     claim: Claim
     names: frozenset[str] = frozenset()
     is_requeued: bool = False
+    after: After = After.ALL
 
 
 class Report(NamedTuple):
@@ -99,8 +100,6 @@ class Seat(NamedTuple):
     """Why it last fell free, as its agent stated that."""
     is_missed: bool = False
     """Its workers have left for good, and no ring has yet been seen to go on without them."""
-    is_unfinished: bool = False
-    """An earlier host was cut off here in what the script does after its `Job`."""
 
 
 @dataclass
@@ -112,7 +111,8 @@ class Roster:
     buckets: int
     """How many keys hold the reports."""
     commands: dict[str, str] = field(default_factory=dict)
-    """Of each host that has been admitted."""
+    boots: dict[str, str] = field(default_factory=dict)
+    """Both of each host that has been admitted."""
     identity: str = field(default_factory=lambda: secrets.token_hex(8))
     serial: int = 0
     phase: str = GATHERING
@@ -215,7 +215,10 @@ class Roster:
         if claim.kind != self.claim.kind:
             return False
         if host in self.commands:
-            return claim.command == self.commands[host]
+            # A shell begins again after a reboot, so it is at the first stage that had this name.
+            is_first = claim.launch and not any(it.closes(claim) for it in self.earlier)
+            has_rebooted = claim.boot != self.boots[host] and claim.srun == self.claim.srun
+            return claim.command == self.commands[host] or bool(is_first and has_rebooted)
         if claim.command == self.claim.command or claim.command in self.commands.values():
             return True
         may_be_late = any(it.may_lack(host, claim) for it in self.earlier)
@@ -231,6 +234,13 @@ class Roster:
         is_in_use = self.phase != ENDED and claim.kind == self.claim.kind
         namesakes = [it for it in outcomes if it.closes(claim) and not is_in_use]
         return next((it for it in namesakes[-1:] if it.may_lack(host_of(agent), claim)), None)
+
+    def is_repeated_by(self, agent: str, claim: Claim) -> bool:
+        """Whether this launch has succeeded with that host, which now gives it again."""
+        host = host_of(agent)
+        was_there = agent not in self.present and host in map(host_of, self.present)
+        has_succeeded = bool(claim.launch) and self.result == Result.SUCCEEDED
+        return has_succeeded and was_there and self.boots.get(host) == claim.boot
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)

@@ -4,8 +4,8 @@ A generation gives seats to some agents, and the rest are spares. While a ring g
 that falls free goes to a spare. Otherwise the generation is stopped, and once all its workers have
 ended or their agents are silent, another starts on the hosts that are left.
 
-Past a `Job`, a launch succeeds if rank 0 has run to its end, and so has each script that came out
-of that `Job`. Otherwise all ranks start again, as one of `--restarts`, or the launch ends.
+Past a `Job`, a launch succeeds if the scripts that `--after` names have run to their end. Otherwise
+all start again on the hosts that are left, as one of `--restarts`, or the launch ends.
 
 The rules go by the `reasons` that agents state. A worker's code is only passed on, as a failure's.
 """
@@ -20,7 +20,15 @@ from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import by_number, some_of
 from ringsum.launch.crew import by_blame
 from ringsum.launch.identity import Claim
-from ringsum.launch.reasons import Cause, Fate, Result, is_past_a_job, succeeds_without
+from ringsum.launch.reasons import (
+    IF_ONLY_RANK_0,
+    After,
+    Cause,
+    Fate,
+    Result,
+    is_past_a_job,
+    succeeds_without,
+)
 from ringsum.launch.roster import (
     CHANGING,
     CLOSING,
@@ -125,12 +133,13 @@ class _Decision:
 
     def _admit(self) -> None:
         roster = self.roster
-        roster.commands, roster.waiting = dict(roster.commands), []
+        roster.commands, roster.boots, roster.waiting = {**roster.commands}, {**roster.boots}, []
         for agent in filter(self.reports.__contains__, roster.present):
             if not roster.admits(agent, claim := self.reports[agent].claim):
                 roster.waiting.append(agent)
             elif roster.phase in (GATHERING, RUNNING):
                 roster.commands[host_of(agent)] = claim.command
+                roster.boots[host_of(agent)] = claim.boot
 
     def _needs_a_roll_call(self, *, has_changed: bool) -> bool:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""
@@ -219,7 +228,6 @@ class _Decision:
             roster.opened = max([roster.opened, *(report.opened for report in reports)])
         if (stage := max((report.stage for report in reports), default=0)) > roster.stage:
             roster.stage = stage
-            roster.seats = [seat._replace(is_unfinished=False) for seat in roster.seats]
             if roster.has_a_result:  # That script had ended early.
                 roster.has_a_result = False
                 self._enter(RUNNING)
@@ -234,11 +242,6 @@ class _Decision:
 
     def _are_any_signalled(self) -> bool:
         return any(seat.is_relieved or self._report(seat).leaves for seat in self.roster.seats)
-
-    def _has_begun_the_end(self, seat: Seat) -> bool:
-        """Whether a script here has begun what follows its `Job`, such as an export."""
-        is_stated = seat.is_unfinished or self._has_finishers(self._report(seat))
-        return is_past_a_job(self.roster.stage) and is_stated
 
     def _has_finishers(self, report: Report) -> bool:
         return report.has_finishers and report.stage == self.roster.stage
@@ -270,7 +273,7 @@ class _Decision:
 
     def _start(self, fit: list[str]) -> None:
         """Hosts keep their ranks if they can, since they may have cached their data."""
-        roster, size = self.roster, self._fixed_size() or min(self.wanted, len(fit))
+        roster, size = self.roster, min(self.wanted, len(fit))
         roster.benched = [agent for agent in dict.fromkeys(roster.benched) if agent in fit]
         agents = set(fit).difference(roster.benched)
         chosen = [seat.agent if seat.agent in agents else "" for seat in roster.seats]
@@ -288,11 +291,6 @@ class _Decision:
         if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
             line += f", without {some_of(missing)}"
         self._enter(RUNNING, line + (f"; spares: {_hosts(spares)}" if spares else ""))
-
-    def _fixed_size(self) -> int:
-        """With another WORLD_SIZE, an ended `Job` might be refused, or train on. Otherwise 0."""
-        roster = self.roster
-        return roster.size if is_past_a_job(roster.stage) and not roster.is_whole else 0
 
     # ---- In a generation
 
@@ -385,11 +383,11 @@ class _Decision:
 
     def _vacated(self, at: int, seat: Seat, *, has_a_spare: bool) -> Seat:
         roster, report, host = self.roster, self._report(seat), host_of(seat.agent)
-        is_silent, is_unfinished = self._is_silent(seat), self._has_begun_the_end(seat)
+        is_silent = self._is_silent(seat)
         stands_in = seat.stands_in or is_silent
-        free = Seat(
-            last_host=host, stands_in=stands_in, is_unfinished=is_unfinished, failure=report.failure
-        )
+        free = Seat(last_host=host, stands_in=stands_in, failure=report.failure)
+        if report.failure and self._has_finishers(report) and not has_a_spare:
+            return seat  # A script's own error after its `Job` fails the launch.
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
             if report.leaves and not (has_a_spare or self._has_enough()):
                 return seat  # The job may have to stop, and then this host's cause counts.
@@ -428,7 +426,7 @@ class _Decision:
         reports = [self._report(seat) for seat in roster.seats]
         causes = {report.leaves for report in reports} - {Cause.NONE}
         is_past = is_past_a_job(roster.stage)
-        if is_past and (failure := _worst(map(self._failure_past_the_job, roster.seats))):
+        if is_past and (failure := _worst(it.failure for it in reports if self._has_finishers(it))):
             self._fail(failure, "a worker failed after the last checkpoint")
         elif is_past and not self._owing():
             if lost := self._unfinished():
@@ -452,24 +450,17 @@ class _Decision:
         elif self._may_start_again(reports):
             self._start_again(reports, causes)
 
-    def _failure_past_the_job(self, seat: Seat) -> int:
-        """The `Job` has made up for the workers that it lost on the way, but not for these."""
-        report = self._report(seat)
-        if self._has_finishers(report):
-            return report.failure
-        return seat.owed if seat.is_unfinished and not seat.agent else 0
-
     def _unfinished(self) -> list[int]:
         seats = enumerate(self.roster.seats)
         return [at for at, seat in seats if self._report(seat).fate != Fate.FINISHED]
 
     def _owing(self) -> list[int]:
-        """The seats without which the launch cannot succeed. Scripts export on rank 0."""
-        seats = self.roster.seats
-        return [at for at in self._unfinished() if at == 0 or self._has_begun_the_end(seats[at])]
+        """The seats without which the launch cannot succeed."""
+        needed = self.roster.size if self.terms.after == After.ALL else 1
+        return [at for at in self._unfinished() if at < needed]
 
     def _restart_past_a_job(self, reports: list[Report], causes: Set[Cause]) -> None:
-        """All ranks start again, or none."""
+        """An ended `Job` stays so under any WORLD_SIZE, so the hosts that are left will do."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
         owing = [roster.seats[at] for at in self._owing()]
         hosts = some_of(host_of(seat.agent) or seat.last_host for seat in owing)
@@ -478,7 +469,7 @@ class _Decision:
         failure = _worst(self._report(it).failure if it.agent else it.failure for it in owing)
         self._forgive()
         may_restart = roster.failures < terms.restarts and failure != BROKEN
-        if may_restart and len(fit) >= (self._fixed_size() or terms.min_hosts):
+        if may_restart and len(fit) >= terms.min_hosts:
             roster.failures += 1
             roster.restart_count += any(report.has_formed for report in reports)
             roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
@@ -490,7 +481,10 @@ class _Decision:
             self._stop(causes, why)
         else:
             name = " with a new --launch" if roster.claim.launch else ""
-            self._fail(failure or _FAILED, f"{why}. To finish it, run the command again{name}")
+            hint = "" if 0 in self._owing() else f". {IF_ONLY_RANK_0}"
+            self._fail(
+                failure or _FAILED, f"{why}. To finish it, run the command again{name}{hint}"
+            )
 
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)

@@ -13,6 +13,7 @@ from torch.distributed.rendezvous import register_rendezvous_handler
 
 from ringsum.core import launchers
 from ringsum.core.addresses import later_port
+from ringsum.core.coordinator import served_here
 from ringsum.core.errors import SettingError
 from ringsum.core.joining import join
 from ringsum.core.settings import resolve
@@ -88,6 +89,7 @@ def _create(group: Any, _options: object) -> Group:
         name=f"w{rank}",
         workers=group.group_size,
         lockstep=True,
+        rejoin=True,
         history=0,
         listen=later_port(settings.listen, 1 + number),
         advertise=later_port(settings.advertise, 1 + number),
@@ -98,10 +100,13 @@ def _create(group: Any, _options: object) -> Group:
 
 def _job_of_rank_0(group: Any, own: str) -> str:
     """The script says that these ranks are one job, even if each has a Slurm job of its own."""
+    is_named = os.environ.get("RINGSUM_JOB")
     if group.store.check([_NO_STORE]):
+        if not is_named:
+            has_own_store = os.environ.get("RINGSUM_COORDINATOR") in served_here
+            launchers.refuse_a_nameless_launch(group.group_size, has_own_store=has_own_store)
         return own
     if group.group_rank == 0:
-        is_named = os.environ.get("RINGSUM_JOB")
         job = own if is_named else launchers.name_for_a_group(group.group_size)
         group.store.set("job", signed(job))
     return verified(group.store.get("job"))

@@ -15,10 +15,13 @@ def placed(given: Mapping[str, Any], group: Any, device: torch.device) -> dict[s
     """Adds the rank and size of a process group, which win over the environment's.
 
     Unless the job has been named, rank 0 names it, since launchers may give each worker another id.
+    The group also says which job this is, since no lone restart gets into it.
     """
     if not dist.is_initialized():
         return dict(given)
     place = {"rank": dist.get_rank(group), "workers": dist.get_world_size(group)}
+    if given.get("workers") in (None, place["workers"]):
+        place["rejoin"] = True
     if given.get("job") or os.environ.get("RINGSUM_JOB"):
         return {**place, **given}
     if of_the_backend := backend.place():

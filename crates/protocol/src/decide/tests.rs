@@ -23,7 +23,6 @@ pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion])
         host: String::new(),
         machine: 0,
         number: None,
-        command: 0,
         rack: String::new(),
         address,
         incarnation,

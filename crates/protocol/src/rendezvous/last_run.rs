@@ -3,14 +3,12 @@
 //! Silence is not death, and a new process under an old name proves nothing about the old one.
 //! Nor does a refusal, which a firewall gives too.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Closed, Turn};
 use crate::lockstep::Loss;
 use crate::names::some_of;
 use crate::view::{Incarnation, Launch, Peer, Position, RingId, View, fingerprint};
@@ -40,8 +38,8 @@ pub struct RunNote {
     pub last_commit: Option<LastCommit>,
     /// What has ended it, if it was in lockstep.
     pub loss: Option<Loss>,
-    /// By worker, the command that has finished its part in this run.
-    pub finished_commands: BTreeMap<String, u32>,
+    /// The [`Orders::start`] of a member that finished at `round`, and was not just leaving.
+    pub finished_by: Option<u64>,
 }
 
 /// Where a member of `ring` stood when it closed.
@@ -67,6 +65,7 @@ impl RunNote {
     pub fn reach(&mut self, round: u64) {
         if round > self.round {
             (self.round, self.closed, self.failed) = (round, Vec::new(), Vec::new());
+            self.finished_by = None;
         }
     }
 
@@ -84,20 +83,11 @@ impl RunNote {
         }
     }
 
-    pub fn finish_command(&mut self, worker: &Peer) {
-        if worker.command != 0 {
-            self.finished_commands.insert(worker.name.clone(), worker.command);
+    /// Call it after [`close`](Self::close).
+    pub fn finish(&mut self, start: u64, round: u64) {
+        if round == self.round {
+            self.finished_by = Some(start);
         }
-    }
-
-    /// This run, if `worker` is the next command of a shell that has finished its part in it.
-    pub fn closed_for(&self, worker: &Peer, view: &View) -> Option<Closed> {
-        // The members of a large ring do not all get to note their close.
-        let member = view.find(&worker.name).filter(|_| self.is_closing(view));
-        let noted = self.finished_commands.get(&worker.name).copied();
-        let before = noted.or(member.map(|(member, _)| member.command))?;
-        let is_next = worker.command != 0 && before != 0 && before != worker.command;
-        is_next.then_some(Closed { run: self.run, round: noted.map_or(self.round, |_| u64::MAX) })
     }
 
     pub fn has_finished_without(&self, view: &View, name: &str) -> bool {
@@ -137,7 +127,10 @@ pub struct Orders {
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
     pub predecessor: Predecessor,
-    pub turn: Turn,
+    /// Names this start of the worker, which finishes a job only once. `None` if it may rejoin.
+    pub start: Option<u64>,
+    /// The [`Launch::id`] of another launch, which our launcher has seen end.
+    pub follows: Option<u64>,
 }
 
 impl Default for Orders {
@@ -147,7 +140,8 @@ impl Default for Orders {
             is_lockstep: false,
             replace_after: SILENT_FOR,
             predecessor: Predecessor::Unknown,
-            turn: Turn::default(),
+            start: None,
+            follows: None,
         }
     }
 }
@@ -256,7 +250,9 @@ impl LastRun {
 
     /// Whether it has ended, whatever its members may say.
     pub fn is_over(&self, orders: &Orders) -> bool {
-        orders.launch.follows(self.view.launch) || self.note.loss.is_some()
+        orders.launch.follows(self.view.launch)
+            || orders.follows == Some(self.view.launch.id)
+            || self.note.loss.is_some()
     }
 
     /// Whether it has ended, with no need to wait.
@@ -267,6 +263,11 @@ impl LastRun {
         self.is_over(orders)
             || open == 0
             || self.refused_for.is_some() && (is_closed || self.has_ended_here())
+    }
+
+    /// Whether it has ended, and it was our own start that finished it.
+    pub fn has_spent_the_name(&self, orders: &Orders) -> bool {
+        orders.start.is_some() && self.note.finished_by == orders.start && self.has_ended(orders)
     }
 
     /// Whether a member has ended for certain. Its ring can then commit nothing more without the
@@ -316,9 +317,8 @@ impl LastRun {
                  all its workers again, or give a job that is to run beside it a name of its own"
             ),
             Some((_, Heard::Closing)) => format!(
-                "this process, or another command of this worker's, has closed the job's last run, \
-                 which some of {names} have yet to; give a job that is to run beside it a name of \
-                 its own. To return to that run, start the same command from the same folder"
+                "this process has closed the job's last run, which some of {names} have yet to; \
+                 give a job that is to run beside it a name of its own"
             ),
             _ if self.reaches_the_store() => format!(
                 "the job's last run ({names}) reaches the store, but cannot be reached from here; \

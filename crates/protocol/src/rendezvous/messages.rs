@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Predecessor, RunNote, Turn};
+use super::{Predecessor, RunNote};
 use crate::consensus::Stored;
 use crate::view::{Incarnation, Launch, Peer, View};
 
@@ -21,7 +21,7 @@ impl JobConfig {
 }
 
 /// A run that the caller's process has closed. It is admitted again only if the run goes on beyond
-/// `round`, or a script's second job would enter its first.
+/// `round`, or it would enter a run that the others are about to close too.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Closed {
     pub run: u64,
@@ -32,7 +32,7 @@ pub struct Closed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// To a member.
-    Join { config: u64, closed: Option<Closed>, launch: Launch, turn: Turn },
+    Join { config: u64, closed: Option<Closed>, launch: Launch },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
     /// bearer of our name that we found dead. `dead` is a member of the last run that has ended on
     /// our own machine.
@@ -40,7 +40,6 @@ pub enum Query {
         config: u64,
         closed: Option<Closed>,
         launch: Launch,
-        turn: Turn,
         leftover: f64,
         replaces: Option<Incarnation>,
         dead: Option<Incarnation>,
@@ -49,16 +48,6 @@ pub enum Query {
 }
 
 impl Query {
-    /// Whether a member on the turn `ours` must say [`Reply::Beyond`] in place of showing its `view`.
-    pub fn is_for_an_earlier_job(&self, caller: &Peer, ours: Turn, view: &View) -> bool {
-        let (Self::Join { turn, .. } | Self::Enrol { turn, .. }) = *self;
-        let was_lost = view.find(&caller.name).is_some()
-            || view.write_offs.iter().any(|lost| lost.worker == caller.name);
-        let is_behind =
-            ours.is_beyond(turn, was_lost) || view.finished_commands.contains(&caller.command);
-        view.rank_of(caller.incarnation).is_none() && is_behind
-    }
-
     /// What a worker of `our_launch` says that has found its job, and has made or begun so many
     /// `rounds`.
     pub fn answer_as_member(
@@ -101,8 +90,6 @@ pub enum Reply {
     Closing,
     /// The launcher has since started the job again, and this worker is of that start.
     Outdated(Launch),
-    /// The caller asks for a job that this worker's script has finished.
-    Beyond,
     NameTaken(Peer),
     OtherConfig(JobConfig),
     /// This worker is neither a member nor the host.
@@ -180,8 +167,8 @@ pub enum Refusal {
     NameTaken(Peer),
     OtherConfig(Peer, JobConfig),
     Outdated(Peer, Launch),
-    /// That worker's script has finished this job, and gone on to another like it.
-    Beyond(Peer),
+    /// Our own start has run this job to its end.
+    Finished,
     /// Another worker was refused, and the job will stay short of it.
     Conflict(String),
 }

@@ -7,11 +7,9 @@
 //! A [`Rendezvous`] does one thing at a time. Its driver carries out an [`Action`], hands back the
 //! [`Event`] that came of it, and is given the next. Other workers' queries may come at any time.
 
-mod commands;
 mod last_run;
 mod messages;
 mod roster;
-mod turn;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,11 +19,10 @@ use self::last_run::{Heard, LastRun};
 pub use self::last_run::{LastCommit, Orders, Predecessor, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
-pub use self::turn::{Runs, Turn};
 use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
-use crate::view::{Incarnation, Peer, Quorum, View};
+use crate::view::{Incarnation, Launch, Peer, Quorum, View};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 /// A live ring finds a store that has come back empty within this: a call that hangs, and the next.
@@ -65,8 +62,9 @@ pub struct Rendezvous {
     unvouched_since: Option<Duration>,
     is_machine_occupied: bool,
     most_present: usize,
-    /// It has come to enrol for a later job than ours.
-    overtaken_by: Option<Peer>,
+    /// How long the store has been up at least, if nobody has said that it hides no run.
+    new_store_age: Option<Duration>,
+    has_outwaited_the_store: bool,
 }
 
 /// What the action under way is for.
@@ -115,7 +113,8 @@ impl Rendezvous {
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
-            overtaken_by: None,
+            new_store_age: None,
+            has_outwaited_the_store: false,
             waiting_for: "the store does not answer".to_owned(),
             blames_store: true,
             has_missed_store: false,
@@ -147,10 +146,10 @@ impl Rendezvous {
         self.is_waiting_out
     }
 
-    /// Whether we host a launch that waits for a run which its user will take for dead.
-    pub fn is_waiting_out_refusals(&self) -> bool {
+    /// Whether we host a launch that waits for a run which its user will take for dead or absent.
+    pub fn is_waiting_on_a_doubt(&self) -> bool {
         let may_be_walled = self.last_run.as_ref().is_some_and(LastRun::may_be_walled);
-        self.is_hosting && self.is_waiting_out && may_be_walled
+        self.is_hosting && self.is_waiting_out && (may_be_walled || self.new_store_age.is_some())
     }
 
     /// Why we have not found the job yet.
@@ -176,12 +175,10 @@ impl Rendezvous {
             config: self.config.digest(),
             closed: self.closed,
             launch: self.orders.launch,
-            turn: self.orders.turn,
         }
     }
 
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply {
-        let ours = (&self.me.worker, self.orders.turn);
         match query {
             Query::Enrol { launch, .. } if self.orders.launch.outdates(launch) => {
                 Reply::Outdated(self.orders.launch)
@@ -193,15 +190,6 @@ impl Rendezvous {
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
-            Query::Enrol { turn, .. } if self.is_hosting && self.is_beyond(ours, (from, turn)) => {
-                let why = "was refused, since it has come for an earlier job of the script's";
-                self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
-                Reply::Beyond
-            }
-            Query::Enrol { turn, .. } if self.is_hosting && self.is_beyond((from, turn), ours) => {
-                self.overtaken_by = Some(from.clone());
-                Reply::Later
-            }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
                 if self.is_hosting =>
             {
@@ -212,20 +200,6 @@ impl Rendezvous {
             }
             _ => Reply::Later,
         }
-    }
-
-    /// Whether the first has finished the job that the second has come for.
-    fn is_beyond(&self, (ahead, its): (&Peer, Turn), (behind, others): (&Peer, Turn)) -> bool {
-        let finished = self.last_run.as_ref().filter(|last| last.note.is_closing(&last.view));
-        let was_lost = self.was_lost(behind);
-        its.is_beyond(others, was_lost)
-            || finished.is_some_and(|it| commands::has_gone_on(ahead, behind, &it.view, was_lost))
-    }
-
-    fn was_lost(&self, worker: &Peer) -> bool {
-        self.last_run.as_ref().is_some_and(|last| {
-            last.has_finished_without(&worker.name) && last.view.find(&worker.name).is_some()
-        })
     }
 
     /// Answers a worker that would enrol, but whose address leads nowhere. All go on waiting, since
@@ -268,6 +242,17 @@ impl Rendezvous {
         self.is_machine_occupied = is_occupied;
     }
 
+    /// Call it before `advance` is given a store that is empty or doubted. `None` says that this
+    /// store can hide no run, or none that could do harm.
+    pub fn note_new_store(&mut self, age: Option<Duration>) {
+        self.new_store_age = age;
+    }
+
+    /// Whether any run that the store hid has stopped by now, so that no later launch need wait.
+    pub fn has_outwaited_the_store(&self) -> bool {
+        self.has_outwaited_the_store
+    }
+
     fn predecessor(&self) -> Predecessor {
         match self.orders.predecessor {
             _ if self.is_machine_occupied => Predecessor::MayLive,
@@ -284,9 +269,6 @@ impl Rendezvous {
 
     /// Takes what came of the last action, and returns the next.
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
-        if let Some(other) = self.overtaken_by.take() {
-            return Action::Finish(Err(Refusal::Beyond(other)));
-        }
         match (std::mem::replace(&mut self.state, State::Starting), event) {
             (_, Event::StoreUnreachable(why)) => {
                 (self.waiting_for, self.blames_store, self.is_waiting_out) = (why, true, false);
@@ -396,21 +378,37 @@ impl Rendezvous {
         })
     }
 
+    /// A first launch cannot tell a new store from one that has lost a live run.
+    fn doubt_of_a_new_store(&mut self, now: Duration) -> Option<String> {
+        let Launch { generation, restarts, .. } = self.orders.launch;
+        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0))?;
+        let waited = age.max(now - *self.unvouched_since.get_or_insert(now));
+        let left = self.orders.replace_after.saturating_sub(waited);
+        self.has_outwaited_the_store = left.is_zero() && waited >= SILENT_FOR;
+        (!left.is_zero()).then(|| {
+            format!(
+                "the store is new or has lost its data, so a run of this job may be going on that \
+                 cannot reach it. A new run begins in {} s, when that would have stopped. If no job \
+                 runs that began on an earlier store, run `ringsum init`, and it begins at once",
+                left.as_secs()
+            )
+        })
+    }
+
     fn propose_view(&mut self, founders: &[Founder], stored: &Stored, now: Duration) -> Action {
         let (version, restored) =
             (stored.version, stored.view.is_none() || stored.may_be_rolled_back);
-        if restored && let Some(why) = self.doubt_of_a_forgotten_run(now) {
+        if restored
+            && let Some(why) =
+                self.doubt_of_a_new_store(now).or_else(|| self.doubt_of_a_forgotten_run(now))
+        {
             return self.wait_in_doubt(Doubt { why, is_passing: true });
         }
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
         let Orders { launch, is_lockstep, .. } = self.orders;
         let first = bootstrap(founders, self.quorum, self.run);
-        let finished_commands = self.last_run.as_ref().map_or_else(Vec::new, |last| {
-            let founders = founders.iter().map(|founder| &founder.worker);
-            commands::finished_before(founders, &last.view, last.note.is_closing(&last.view))
-        });
-        let view = Arc::new(View { launch, is_lockstep, finished_commands, restored, ..first });
+        let view = Arc::new(View { launch, is_lockstep, restored, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 
@@ -482,6 +480,9 @@ impl Rendezvous {
     /// Bootstraps the job if the roster is full, and the last run has ended.
     fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
         self.read_note(note);
+        if self.last_run.as_ref().is_some_and(|last| last.has_spent_the_name(&self.orders)) {
+            return Action::Finish(Err(Refusal::Finished));
+        }
         self.orders.launch.restarts = self.orders.launch.restarts.max(self.roster.restarts);
         if self.roster.len() < self.quorum.workers {
             return self.wait_for_more(now);
@@ -512,7 +513,6 @@ impl Rendezvous {
         match reply {
             Reply::View(view) => Some(Action::Finish(Ok(view))),
             Reply::Outdated(launch) => Some(Action::Finish(Err(Refusal::Outdated(from, launch)))),
-            Reply::Beyond => Some(Action::Finish(Err(Refusal::Beyond(from)))),
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
@@ -533,10 +533,9 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let Orders { launch, turn, .. } = self.orders;
+        let launch = self.orders.launch;
         let (dead, predecessor) = (self.dead_member(), self.predecessor());
-        let query =
-            Query::Enrol { config, closed, launch, turn, leftover, replaces, dead, predecessor };
+        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

@@ -98,7 +98,6 @@ mod tests {
             host: String::new(),
             machine: 0,
             number: None,
-            command: 0,
             rack: String::new(),
             address,
             incarnation: Incarnation(incarnation),

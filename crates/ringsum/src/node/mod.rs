@@ -45,7 +45,6 @@ pub struct Node {
     pub config: Config,
     pub layout: Layout,
     job_config: ringsum_protocol::rendezvous::JobConfig,
-    turn: ringsum_protocol::rendezvous::Turn,
     pub rpc: RpcClient,
     pub registry: Registry,
     /// The last ring of which the run's note has been told.
@@ -161,7 +160,6 @@ impl Node {
         let (gradient_bytes, result_bytes) = sizes(&layout);
         let compute_threads = compute::thread_count(&config, &layout);
         workspace.threads = compute_threads.max(1);
-        let turn = crate::turns::count(&config, Some(view.run));
         let roster = workspace.residual.roster.clone();
         roster.lock().follow(&view);
         let workspace = Arc::new(RwLock::new(workspace));
@@ -187,7 +185,6 @@ impl Node {
             Self {
                 compute_threads,
                 job_config: JobConfig::of(&config).encoded(),
-                turn,
                 config,
                 layout,
                 rpc,

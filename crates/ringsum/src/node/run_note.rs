@@ -1,6 +1,6 @@
-//! Tells the store how this run fares, for the next one, and remembers the runs that this process
-//! has closed.
+//! Tells the store how this run fares, for the next one.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Node;
 use crate::net::{DialError, Purpose};
-use crate::{Error, turns};
+use crate::{Error, finished};
 
 /// A store that is down must not keep a script from ending.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -43,18 +43,23 @@ impl Node {
         }
     }
 
-    /// A script that lets go of a healthy ring has finished that job, unless it comes back to it.
+    /// A script that lets go of a healthy ring has finished that job.
     pub fn note_letting_go(&self) {
-        let worker = &self.state.lock().worker;
-        let (run, round) = (worker.consensus().view().run, worker.latest().round);
-        if worker.failure().is_none() && round > 0 {
-            turns::note(&self.config, run, true);
-            turns::note_closed(&self.config, Closed { run, round });
-        }
+        let (run, round) = {
+            let worker = &self.state.lock().worker;
+            if worker.failure().is_some() || worker.latest().round == 0 {
+                return;
+            }
+            (worker.consensus().view().run, worker.latest().round)
+        };
+        finished::note_closed(&self.config, Closed { run, round });
+        self.tell_the_store(
+            |node| async move { finished::mark(&node.config, &node.registry).await },
+        );
     }
 
-    /// Waits a moment for the store. A worker that has failed or ended closes nothing.
-    pub fn note_closing(&self, finished: bool, is_sure: bool) {
+    /// A worker that has failed or ended closes nothing.
+    pub fn note_closing(&self, has_finished: bool) {
         let (view, round, commit, is_leaving) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
@@ -64,43 +69,50 @@ impl Node {
             let commit = consensus.rank().map(|_| consensus.last_commit());
             (consensus.view().clone(), worker.latest().round, commit, consensus.is_leaving())
         };
-        let run = view.run;
-        // A launcher's rank runs one script from start to end, and what it joins next is a later
-        // job. Other callers may well mean to come back.
-        let is_for_good = self.config.has_launcher && is_sure && round > 0;
+        let (run, is_the_end) = (view.run, has_finished && !is_leaving);
         // Before the first step, a script that closes and joins is trying its set-up again.
-        if round > 0 {
-            turns::note(&self.config, run, finished);
-            let round = if is_for_good { u64::MAX } else { round };
-            turns::note_closed(&self.config, Closed { run, round });
+        let has_stepped = round > 0;
+        if has_stepped {
+            // A `Job` that has ended never returns to its run, however far the others go on.
+            let round = if is_the_end && self.config.desk.is_some() { u64::MAX } else { round };
+            finished::note_closed(&self.config, Closed { run, round });
         }
-        if commit.is_none() && !(is_for_good && self.me().command != 0) {
-            return;
-        }
-        let (done, ended) = channel::<()>();
-        self.spawn(|node| async move {
-            let amend = if finished { RunNote::close } else { RunNote::fail };
+        self.tell_the_store(|node| async move {
+            if has_finished && has_stepped {
+                finished::mark(&node.config, &node.registry).await;
+            }
+            let Some(commit) = commit else { return };
+            if is_the_end {
+                _ = node.registry.show_addresses(&view).await;
+            }
+            let amend = if has_finished { RunNote::close } else { RunNote::fail };
             let close = |note: &mut RunNote| {
-                if let Some(commit) = commit {
-                    amend(note, node.me().incarnation, round);
-                    note.add_commit(commit);
-                }
-                if is_for_good {
-                    note.finish_command(node.me());
+                amend(note, node.me().incarnation, round);
+                note.add_commit(commit);
+                if is_the_end && has_stepped && !node.config.rejoins {
+                    note.finish(node.config.start, round);
                 }
             };
-            let trying = async {
-                if finished && commit.is_some() && !is_leaving {
-                    _ = node.registry.show_addresses(&view).await;
+            for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
+                if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
+                    break;
                 }
-                for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
-                    if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
-                        break;
-                    }
-                }
-            };
-            _ = timeout(LONGEST_WAIT, trying).await;
-            drop(done);
+            }
+        });
+    }
+
+    /// Returns once that is done, or the store has been silent for a moment.
+    fn tell_the_store<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        tell: impl FnOnce(Arc<Self>) -> F,
+    ) {
+        let (done, ended) = channel::<()>();
+        self.spawn(|node| {
+            let telling = tell(node);
+            async move {
+                _ = timeout(LONGEST_WAIT, telling).await;
+                drop(done);
+            }
         });
         _ = ended.recv_timeout(LONGEST_WAIT);
     }

@@ -89,11 +89,6 @@ impl Node {
                     // The caller has found no member, and the store names us as the last host. Our
                     // run may have ended since it evicted us, and the next may have other settings.
                     (Query::Enrol { .. }, Reply::OtherConfig(_)) if !is_member => Reply::Later,
-                    (query, Reply::View(_))
-                        if query.is_for_an_earlier_job(caller, self.turn, &view) =>
-                    {
-                        Reply::Beyond
-                    }
                     (_, reply) => reply,
                 })
             }

@@ -143,7 +143,6 @@ async fn ask(
         host: String::new(),
         machine: 0,
         number: None,
-        command: 0,
         rack: String::new(),
         address,
         incarnation,

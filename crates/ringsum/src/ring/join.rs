@@ -50,7 +50,6 @@ impl Ring {
             )));
         }
         let view = ring.node.state.lock().worker.consensus().view().clone();
-        crate::turns::note(config, view.run, false);
         let members = view.members.iter().map(|member| &member.worker);
         let here = members.filter(|worker| worker.machine == ring.node.me().machine);
         leftovers::remove_those_of_earlier_runs(config, here.map(|worker| worker.name.as_str()));
@@ -80,6 +79,7 @@ impl Ring {
                         return Err(Error::Join(DEAD_COPY.to_owned()));
                     }
                     is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
+                    ring.detach();
                 }
                 Err(error) => {
                     let ours = ring.node.rpc.identity.me.address;
@@ -221,7 +221,6 @@ async fn open(
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
     let hostname = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
     let machine = machine(&hostname, address.ip(), [config.listen, config.advertise]);
-    let (number, command) = (config.number, crate::turns::command(config));
     let identity = Identity {
         job: config.job.clone(),
         secret: config.secret.clone(),
@@ -229,8 +228,7 @@ async fn open(
             name,
             host,
             machine,
-            number,
-            command,
+            number: config.number,
             rack,
             address,
             incarnation: Incarnation(random()),

@@ -181,18 +181,9 @@ impl Ring {
 
     /// A script that closes on its way to a crash has not `finished`.
     pub fn close_as(&self, finished: bool) {
-        self.close_with(finished, finished);
-    }
-
-    /// The process's exit code is not known, so its shell may yet try this job again.
-    pub fn close_at_exit(&self) {
-        self.close_with(true, false);
-    }
-
-    fn close_with(&self, finished: bool, is_sure: bool) {
         self.await_verdict(!finished);
         self.node.recorder.iter().for_each(|it| it.end(finished));
-        self.node.note_closing(finished, is_sure);
+        self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
             state.worker.failure().is_none()

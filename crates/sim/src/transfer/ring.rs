@@ -37,7 +37,6 @@ impl World {
             host: String::new(),
             machine: 0,
             number: None,
-            command: 0,
             rack: format!("r{:04}", host / self.scenario.rack_size),
             address: ([10, 0, (host >> 8) as u8, host as u8], 1).into(),
             incarnation: Incarnation(self.ring.lives * self.workers.len() as u64 + host as u64),

@@ -141,7 +141,6 @@ impl World {
             host: String::new(),
             machine: machine as u32,
             number: None,
-            command: 0,
             rack: format!("r{}", name.0 % self.env.scenario.racks),
             address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::disk::{Disk, Identity, SEALS, break_other_seals};
 use super::{MESSAGE_LIMIT_BYTES, Request};
-use crate::{Entry, Serial, Write, new_version};
+use crate::{Entry, INIT_KEY, Serial, Write, new_version};
 
 /// Clients close idle connections much sooner. This clears up after those whose host has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -30,12 +30,17 @@ impl Coordinator {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr, secret: &Secret) -> Result<Self, BindError> {
         std::sync::LazyLock::force(&SEALS); // Only the caller's thread may read the environment.
-        let table = Table {
-            entries: HashMap::new(),
-            missing_version: new_version(),
-            started: Instant::now(),
-            disk: None,
-        };
+        let mut entries = HashMap::new();
+        // No run can have begun at a port that is yet to be drawn, and one on loopback shows itself.
+        if address.port() == 0 || address.ip().is_loopback() {
+            let (version, serial) = (new_version(), Serial::default());
+            entries.insert(
+                INIT_KEY.to_owned(),
+                Arc::new(Entry { version, serial, value: Some(Vec::new()) }),
+            );
+        }
+        let table =
+            Table { entries, missing_version: new_version(), started: Instant::now(), disk: None };
         let listener = Listener::bind(address, secret)?;
         let identity = secret.sign(format!("seal {}", listener.local_address().port()).as_bytes());
         Ok(Self { listener, table, identity })
@@ -44,7 +49,7 @@ impl Coordinator {
     /// Takes up the table that `folder` holds, and answers no write before it is synced there.
     pub fn keep_in(mut self, folder: &Path) -> io::Result<Self> {
         let (disk, entries) = Disk::open(folder, self.identity)?;
-        self.table.entries = entries.into_iter().map(|(key, it)| (key, Arc::new(it))).collect();
+        self.table.entries.extend(entries.into_iter().map(|(key, it)| (key, Arc::new(it))));
         self.table.disk = Some(disk);
         Ok(self)
     }

@@ -19,7 +19,7 @@ use redb::{Database, ReadableTable, TableDefinition};
 use ringsum_secure::{SIGNATURE_LEN, random};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Entry;
+use crate::{Entry, INIT_KEY};
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
 /// The seal's name, and how many writes there have been under it.
@@ -84,7 +84,15 @@ impl Disk {
         if transaction.open_table(DIGEST)?.get(())?.is_some_and(|it| it.value() != sum(&digests)) {
             return Err(corrupted("its entries are not those that were written"));
         }
-        drop(transaction);
+        if !is_latest && entries.remove(INIT_KEY).is_some() {
+            // A run may have begun since this disk was written.
+            digests.remove(INIT_KEY);
+            transaction.open_table(ENTRIES)?.remove(INIT_KEY)?;
+            transaction.open_table(DIGEST)?.insert((), sum(&digests))?;
+            transaction.commit()?;
+        } else {
+            drop(transaction);
+        }
 
         // Each life has a seal of its own, so no copy from an earlier one can pass for the latest.
         let name = random();

@@ -40,6 +40,7 @@ app.command(context_settings=_TAKES_A_COMMAND | {"ignore_unknown_options": True}
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)
+app.command()(coordinator.init)
 app.command()(status.status)
 app.command()(hosts.hosts)
 app.command()(hosts.drain)

@@ -1,4 +1,4 @@
-"""`ringsum coordinator`: the embedded store."""
+"""`ringsum coordinator` serves the embedded store, and `ringsum init` says that a store is new."""
 
 import hashlib
 import os
@@ -11,7 +11,9 @@ from typing import Annotated
 import typer
 
 import ringsum
+from ringsum import _core
 from ringsum.core.addresses import socket_address
+from ringsum.core.errors import Error
 from ringsum.launch.supervisor import raise_descriptor_limit
 
 _SO_NETNS_COOKIE = 71
@@ -36,6 +38,23 @@ def coordinator(
         typer.echo(f"serving {server.url}")
         while True:
             signal.pause()
+
+
+def init(
+    coordinator: Annotated[
+        str, typer.Option(envvar="RINGSUM_COORDINATOR", metavar="URL", help="The store.")
+    ],
+) -> None:
+    """Say that no job still runs which began on an earlier store, or on data that this has lost.
+
+    Until then, a first launch on a new store waits up to ten minutes for such a job to stop. Run
+    this by hand, and never from the script that starts the store.
+    """
+    try:
+        _core.Store(coordinator, os.environ.get("RINGSUM_SECRET", "")).init()
+    except (OSError, ValueError) as error:
+        raise Error(str(error)) from None
+    typer.echo(f"jobs now start at once on {coordinator}")
 
 
 def _own_folder(listen: str) -> Path | None:

@@ -16,13 +16,13 @@ import typer
 from ringsum import _core
 from ringsum.core.errors import LOST, SettingError
 from ringsum.core.launchers import is_restart
-from ringsum.core.names import expand
+from ringsum.core.names import expand, some_of
 from ringsum.lab import Fleet, StoreKind
 from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
-from ringsum.launch.identity import Claim
+from ringsum.launch.identity import Claim, this_boot
 from ringsum.launch.printer import Printer
-from ringsum.launch.reasons import succeeds_without
+from ringsum.launch.reasons import IF_ONLY_RANK_0, After, succeeds_without
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
@@ -33,10 +33,6 @@ _ECHO_SECONDS = 1.0
 _FLEET_RESTARTS = 3
 _TIDIES = "_RINGSUM_TIDIES"
 """Has workers also remove other launchers' leftovers. From the lab, all would look dead."""
-_LACKS_RANK_0 = (
-    "the Job has ended and is saved, but rank 0's script did not run to its end. To finish it, run "
-    "the command again"
-)
 _OF_A_FLEET = ("per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch")
 
 
@@ -77,6 +73,12 @@ def run(
         float,
         typer.Option(min=0, help="Seconds that the workers have to save, after a signal to end."),
     ] = 1800.0,
+    after: Annotated[
+        After,
+        typer.Option(
+            help="Whose script must run to its end after a `Job`: that of all ranks, or of rank 0."
+        ),
+    ] = After.ALL,
     hosts: Annotated[
         int | None, _fleet("How many hosts train. The rest are spares.", min=1)
     ] = None,
@@ -115,8 +117,8 @@ def run(
 
     When a worker of a `Job` or of `join` dies, the others go on, and it is restarted alone. A
     lockstep job is restarted whole. A worker that exits with 70 is never restarted. The exit code
-    is 0 if every worker's last run succeeded, but for any other than rank 0 that a `Job` lost on
-    its way, and 75 if a `Job` has paused. Otherwise it is that of the first to fail for good.
+    is 0 if every worker's last run succeeded, or with `--after leader` rank 0's after a `Job`, and
+    75 if a `Job` has paused. Otherwise it is that of the first to fail for good.
 
     In a fleet, SIGTERM to one agent drains its host, and to all it saves and pauses the job. Every
     agent exits with the job's code, which is 75 for a pause. A host that leaves a job that goes on
@@ -132,14 +134,17 @@ def run(
     with closing(Printer()) as printer:
         if hosts is None:
             layout = Layout(workers or 1, processes, group or Group.REPLICA)
-            raise typer.Exit(_run_here(command, layout, store, restarts or 0, grace, printer))
+            raise typer.Exit(
+                _run_here(command, layout, store, restarts or 0, grace, after, printer)
+            )
         if (min_hosts or 0) > hosts:
             raise typer.BadParameter("--min-hosts cannot be more than --hosts")
         layout = Layout(per_host, processes, group or Group.JOB)
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
+        shape += " --after leader" if after == After.LEADER else ""
         digest = zlib.crc32(os.fsencode(shlex.join(command)))
-        slurm = (os.environ.get(key, "") for key in ("SLURM_JOB_ID", "SLURM_STEP_ID"))
+        allocation, step = (os.environ.get(key, "") for key in ("SLURM_JOB_ID", "SLURM_STEP_ID"))
         terms = Terms(
             hosts=hosts,
             min_hosts=min_hosts or (hosts + 1) // 2,
@@ -147,9 +152,10 @@ def run(
             restarts=_FLEET_RESTARTS if restarts is None else restarts,
             wait=wait,
             lost_after=lost_after,
-            claim=Claim(shape, launch, f"{digest:08x}", *slurm),
+            claim=Claim(shape, launch, f"{digest:08x}", allocation, step, this_boot()),
             names=_expected(names),
             is_requeued=is_restart(),
+            after=after,
         )
         name = host or socket.gethostname()
         raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))
@@ -168,6 +174,7 @@ def _run_here(
     store: StoreKind,
     restarts: int,
     grace: float,
+    after: After,
     printer: Printer,
 ) -> int:
     with Fleet(
@@ -181,6 +188,7 @@ def _run_here(
     ) as fleet:
         fleet.store.start()
         fleet.crew.grace, fleet.crew.knows_the_past = grace, not is_restart()
+        fleet.crew.after = after
 
         def stop(_: int) -> None:
             fleet.ask_to_stop(grace)
@@ -191,11 +199,16 @@ def _run_here(
         local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
         if fleet.crew.has_succeeded and not heard:
-            if fleet.crew.workers[0].returncode:
-                printer("ringsum", _LACKS_RANK_0, True)
+            lost = [worker for worker in fleet.crew.workers if worker.returncode]
+            if owing := [worker.name for worker in lost if fleet.crew.is_needed(worker)]:
+                line = (
+                    f"the Job has ended and is saved, but the script of {some_of(owing)} did not "
+                    "run to its end. To finish it, run the command again"
+                )
+                printer("ringsum", line if "w0" in owing else f"{line}. {IF_ONLY_RANK_0}", True)
                 return 1 if code in (0, LOST) else code
-            if lost := [worker.name for worker in fleet.crew.workers if worker.returncode]:
-                printer("ringsum", succeeds_without(lost), True)
+            if lost:
+                printer("ringsum", succeeds_without(worker.name for worker in lost), True)
             return 0
         if fleet.crew.is_paused:
             return LOST

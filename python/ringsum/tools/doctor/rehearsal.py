@@ -19,6 +19,8 @@ _JOIN_SECONDS = 60.0
 
 def rehearse(coordinator: str, job: str) -> Iterator[Check]:
     job = f"{job}-rehearsal"
+    # An earlier rehearsal has nothing to lose, whether it is silent or the store has forgotten it.
+    os.environ["RINGSUM_REPLACE_AFTER"] = "0"
     observer, gradients = Observer(coordinator, job), {"ones": np.ones(_VALUES, np.float32)}
     wait = float(os.environ.get("RINGSUM_JOIN_TIMEOUT") or _JOIN_SECONDS)
     replica = os.environ.get("RINGSUM_REPLICA")
@@ -32,6 +34,7 @@ def rehearse(coordinator: str, job: str) -> Iterator[Check]:
             bits=32,
             join_timeout=wait,
             record=False,
+            rejoin=True,
         )
         # Closed even if it fails, since no restart will want its residual.
         with closing(ring):

@@ -148,16 +148,13 @@ def test_a_second_job_does_not_enter_the_first_while_that_is_being_saved(
     step(job, rings)
 
 
-def test_a_rank_that_has_closed_a_run_does_not_enter_it_again_though_it_goes_on(
-    job: Job, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("RINGSUM_RANK", "1")
-    *others, early = rings = job.found(3, SHAPES)
+def test_a_rank_that_has_closed_a_run_does_not_enter_it_again_though_it_goes_on(job: Job) -> None:
+    *others, early = rings = job.found(3, SHAPES, rejoin=False)
     step(job, rings)
     early.close()
     step(job, others)
-    with pytest.raises(ringsum.JoinError, match="could not join"):
-        job.join("w2", SHAPES, workers=3, join_timeout=2)
+    with pytest.raises(ringsum.JoinError, match="has finished that job"):
+        job.join("w2", SHAPES, workers=3, rejoin=False)
 
 
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job) -> None:

@@ -64,6 +64,8 @@ def test_a_requeue_that_renames_the_job_still_fences_the_last_run(job, out, monk
             monkeypatch.setenv(key, str(value))
         return start(job, 1)[1][0]
 
+    monkeypatch.delenv("RINGSUM_JOB")
+    monkeypatch.setenv("LOCAL_WORLD_SIZE", "1")
     old = launch(7, 0, 1)
     launch(8, 1, 2)
     old.save(file_of("10"), out / "10")

@@ -159,17 +159,18 @@ def words_of(process: psutil.Process) -> list[str]:
 
 
 @pytest.mark.parametrize(
-    ("lost", "last_lines", "succeeds"),
+    ("lost", "last_lines", "after", "succeeds"),
     [
-        ("w2", "report_finished()", True),
-        ("w0", "report_finished()", False),
-        ("w2", "pass", False),
-        ("w2", "report_finished(); assert ring.name != 'w1'", False),
+        ("w2", "report_finished()", "leader", True),
+        ("w2", "report_finished()", "all", False),
+        ("w0", "report_finished()", "leader", False),
+        ("w2", "pass", "leader", False),
+        ("w2", "report_finished(); assert ring.name != 'w1'", "leader", False),
     ],
-    ids=["finished", "it is rank 0", "nobody says so", "a finisher fails afterwards"],
+    ids=["finished", "all are needed", "it is rank 0", "nobody says so", "a finisher fails later"],
 )
 def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(
-    tmp_path, lost, last_lines, succeeds
+    tmp_path, lost, last_lines, after, succeeds
 ):
     (tmp_path / "train.py").write_text(f"""
 import os, numpy, ringsum
@@ -181,7 +182,7 @@ with ringsum.join({{"x": (4,)}}) as ring:
             os._exit(9)
 {last_lines}
 """)
-    with launch(tmp_path, f"exec {sys.executable} train.py", "-n3") as launcher:
+    with launch(tmp_path, f"exec {sys.executable} train.py", "-n3", f"--after={after}") as launcher:
         assert (launcher.wait(300) == 0) == succeeds
 
 

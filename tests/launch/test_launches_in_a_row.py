@@ -122,7 +122,7 @@ def test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned(hosts):
         (signal.SIGTERM, "ab", "", 75, "half"),
         (signal.SIGTERM, "a", "c", 0, "whole"),
         (signal.SIGKILL, "a", "c", 0, "whole"),
-        (signal.SIGKILL, "a", "", 75, "half"),
+        (signal.SIGKILL, "a", "", 0, "whole"),
     ],
 )
 def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, spares, code, export):

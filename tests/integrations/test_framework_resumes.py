@@ -2,7 +2,6 @@
 
 import json
 import tarfile
-from importlib import metadata
 
 import pytest
 import torch
@@ -66,10 +65,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],
 )
-def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path, request):
-    if case.endswith("a_resumes_first_batch") and metadata.version("lightning").startswith("2.4."):
-        reason = "this release has set its count of epochs back by on_train_start"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
     run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
 
 
@@ -147,11 +143,25 @@ BY_STEPS = {
 
 @pytest.mark.parametrize("data", ["unrepeatable", "module's generator"])
 @pytest.mark.parametrize("framework", BY_STEPS)
-def test_an_order_that_cannot_be_drawn_again_is_refused_before_any_save(framework, data, tmp_path):
+def test_an_order_that_cannot_be_drawn_again_is_refused_in_the_first_run(framework, data, tmp_path):
     choices = {"resume_in_epoch": True} if framework == "lightning" else {}
     job = swept(framework, tmp_path, data, BY_STEPS[framework], choices=choices)
     assert all(job.codes[0]) and "depends on something that no checkpoint has" in job.log
-    assert len(batches(job)) == 2 * (framework == "accelerate") and not job.files
+    # Accelerate learns of a save only when it comes, and makes it first.
+    assert (len(batches(job)), bool(job.files)) == (
+        (2, True) if framework == "accelerate" else (0, False)
+    )
+
+
+@pytest.mark.parametrize("framework", BY_STEPS)
+def test_a_run_that_saves_inside_a_streams_epochs_must_say_if_its_values_repeat(
+    framework, tmp_path
+):
+    job = swept(
+        framework, tmp_path, "stream", BY_STEPS[framework], choices={"on_other_order": None}
+    )
+    assert all(job.codes[0]) and "random augmentation" in job.log
+    assert len(batches(job)) == 2 * (framework == "accelerate")
 
 
 @pytest.mark.parametrize("framework", BY_STEPS)

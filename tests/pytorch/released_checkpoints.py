@@ -4,6 +4,7 @@ Run with that release's Python, this writes released/checkpoints.pt and released
 """
 
 import copy
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
@@ -17,6 +18,8 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 FILE = Path(__file__).with_name("released") / "checkpoints.pt"
 EXPERTS = FILE.with_name("experts.pt")
+LAST_OLD_CODEC = FILE.with_name("states-366eaa30.pt")
+"""Made by that release, with the argument `codec`. It was the last whose codec learned scales."""
 SAMPLES, EPOCHS = 66, 2
 KINDS = "sampler", "lengths", "own", "whole", "stream"
 UPGRADE_STEP = {} if __name__ == "__main__" else {"spare_batches": True}
@@ -48,6 +51,13 @@ def loader_for(model, kind, rank, workers):
     return Loader(model, inner, accumulation=2, lengths=lengths)
 
 
+def steps_of(loader):
+    """The release that made these checkpoints had no `steps()`, and filled each step."""
+    if hasattr(type(loader), "steps"):
+        return loader.steps()
+    return zip(*[iter(loader)] * loader.accumulation, strict=True)
+
+
 def train(kind, rank, workers, checkpoint=None, leaves_at=None, **place):
     """Returns each step's epoch, samples and checkpoint, and the epochs whose ends it ran."""
     optimizer = torch.optim.SGD((module := Model()).parameters(), lr=0.01)
@@ -59,17 +69,17 @@ def train(kind, rank, workers, checkpoint=None, leaves_at=None, **place):
         parts[key].load_state_dict(state)
     model.flush_every(3)
     for epoch in loader.epochs(EPOCHS):
-        for index, batch in enumerate(loader, 1):
+        for batches in steps_of(loader):
             if model.step == leaves_at:
                 return model.ring.close()
-            with model.no_sync() if index % loader.accumulation else nullcontext():
-                model(batch).backward()
-            if not index % loader.accumulation:
-                samples = module.counts.grad.nonzero().flatten().tolist()
-                optimizer.step()
-                optimizer.zero_grad()
-                state = copy.deepcopy({key: part.state_dict() for key, part in parts.items()})
-                steps.append((epoch, samples, state))
+            for index, batch in enumerate(batches, 1):
+                with model.no_sync() if index < len(batches) else nullcontext():
+                    model(batch).backward()
+            samples = module.counts.grad.nonzero().flatten().tolist()
+            optimizer.step()
+            optimizer.zero_grad()
+            state = copy.deepcopy({key: part.state_dict() for key, part in parts.items()})
+            steps.append((epoch, samples, state))
         ends.append(epoch)
     model.close()
     return steps, ends
@@ -124,6 +134,10 @@ def state_of_experts(place):
 if __name__ == "__main__":
     with ringsum.Coordinator() as coordinator, tempfile.TemporaryDirectory() as folder:
         place = {"coordinator": coordinator.url, "state_dir": folder}
+        if sys.argv[1:] == ["codec"]:
+            states = {"hook": state_of_the_hook(place), "experts": state_of_experts(place)}
+            torch.save(states, LAST_OLD_CODEC)
+            sys.exit()
         runs = [*((kind, None) for kind in KINDS), ("sampler", 1), ("lengths", 1)]
         saved = {name: case for run in runs for name, case in cases(*run, place)}
         torch.save({"cases": saved, "hook": state_of_the_hook(place)}, FILE)

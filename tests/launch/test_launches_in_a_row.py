@@ -147,7 +147,7 @@ def test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scr
 ):
     script = EXPORTING.replace("report_finished()", "report_formed(), report_finished()")
     script += 'while not os.path.exists("finish"): time.sleep(0.1)'
-    hosts.run("", "--hosts=3", script=script).start(*"abc")
+    hosts.run("", "--hosts=3", "--restarts=0", script=script).start(*"abc")
     board = Board(hosts.lab.store.url, hosts.env["RINGSUM_JOB"], hosts.lab.secret)
 
     def reports():

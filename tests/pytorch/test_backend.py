@@ -9,7 +9,7 @@ import pytest
 from launching import run
 from support import hold_a_port
 
-BATCH = {"SLURM_PROCID": 0, "SLURM_NTASKS": 1, "SLURM_JOB_ID": 70}
+BATCH = {"SLURM_PROCID": 0, "SLURM_NTASKS": 1, "SLURM_JOB_ID": 70, "RINGSUM_JOB": ""}
 START = "import os, sys, datetime, torch, torch.distributed as dist, ringsum.torch\n"
 TRAIN = """
 layer = torch.nn.Linear(2, 2)
@@ -51,7 +51,7 @@ def test_a_group_and_its_subgroups_take_a_patience_from_the_environment(job, tmp
 @pytest.mark.parametrize("ids", [(70, 70), (70, 71)], ids=["one allocation", "a job array"])
 def test_what_the_script_tells_init_process_group_wins_over_slurm(job, ids):
     def slurm(rank):
-        return {"SLURM_PROCID": 0, "SLURM_NTASKS": 1, "SLURM_JOB_ID": ids[rank]}
+        return BATCH | {"SLURM_JOB_ID": ids[rank]}
 
     with socket.socket() as held:
         init = f"'ringsum', 'tcp://{hold_a_port(held)}', rank=rank, world_size=2"

@@ -96,10 +96,7 @@ def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
     assert resumed.succeeded().weights.equal(unbroken.weights)
 
 
-@pytest.mark.parametrize(
-    "epochs",
-    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no length is known")), 2],
-)
+@pytest.mark.parametrize("epochs", [1, 2])
 def test_lightning_flushes_before_the_end_of_a_stream_that_it_may_not_read_ahead(epochs, tmp_path):
     more = {"habit": "saves more", "max_epochs": epochs}
     swept("lightning", tmp_path, "stream", more, ringsum={}, width=2048).succeeded()
@@ -128,8 +125,10 @@ def test_lightning_makes_the_last_step_of_an_epoch_again_after_an_error_in_it(da
     assert ours.recorded("batch")[0][0][0] == 8
 
 
-def test_a_pause_saves_nothing_inside_an_epoch_whose_order_cannot_be_drawn_again(tmp_path):
-    job = swept("transformers", tmp_path, "unrepeatable", stops=[("SIGTERM", 6)], restarts=0)
+@pytest.mark.parametrize("data", ["unrepeatable", "stream"])
+def test_a_pause_saves_nothing_inside_an_epoch_whose_order_a_resume_might_lack(data, tmp_path):
+    pause = {"stops": [("SIGTERM", 6)], "restarts": 0, "choices": {"on_other_order": None}}
+    job = swept("transformers", tmp_path, data, **pause)
     assert job.codes == [[75, 75]] and "with no new checkpoint" in job.log
     assert [each.name for each in (tmp_path / "out").iterdir()] == ["checkpoint-4"]
 
@@ -217,7 +216,6 @@ def test_a_shuffled_epoch_ends_whole_on_fewer_workers(framework, tmp_path):
     assert sorted(sample for batch in epoch for sample in batch) == [*range(16)]
 
 
-@pytest.mark.xfail(strict=True, reason="a flush is agreed one step ahead")
 @pytest.mark.parametrize(("data", "step"), [("stream", 4), ("plain", 1)])
 def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, tmp_path):
     more = {"save_total_limit": None, "max_steps": 6 if data == "stream" else 1}
@@ -241,3 +239,10 @@ def test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_end
     case = "lightning_keeps_the_number_that_the_script_gives_its_stream"
     command = [str(HERE / "scripts/rarer_uses.py"), case]
     run(None, tmp_path, workers=2, command=command, more={"reloads": 0}).succeeded()
+
+
+def test_lightning_asks_who_keeps_a_samplers_place_before_slurm_can_requeue(tmp_path):
+    env = {"SLURM_NTASKS": "2", "SLURM_JOB_ID": "7", "SLURM_JOB_NAME": "a"}
+    unsaid = {"resume_in_epoch": None, "tell_epoch": None}
+    job = swept("lightning", tmp_path, "counting", env=env, choices=unsaid)
+    assert all(job.codes[0]) and "resume_in_epoch=True" in job.log and not batches(job)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use ringsum_protocol::{Call, Goal, Notes, Outcome, Round, WriteOff};
+use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
 
 use super::{Caller, Ring, digest_gradient};
 use crate::Error;
@@ -20,6 +20,8 @@ pub struct Step {
     pub notes: Notes,
     /// It left the residuals of its `members` and its `skipped` exactly zero.
     pub flushed: bool,
+    /// It was an [owed](ringsum_protocol::Owed) round, and so has no sums. It is not `flushed`.
+    pub is_owed: bool,
     /// The tensors that no member added. Their sums are written only if the step is a flush.
     pub absent: Vec<usize>,
     /// `None` for a refusal.
@@ -87,6 +89,21 @@ impl Ring {
     /// See [`Consensus::request_flush`](ringsum_protocol::Consensus::request_flush).
     pub fn request_flush(&self, step: Option<u64>) {
         self.node.state.lock().worker.request_flush(step);
+    }
+
+    /// See [`Worker::request_owed_round`](ringsum_protocol::Worker::request_owed_round).
+    pub fn request_owed_round(&self) {
+        self.node.state.lock().worker.request_owed_round();
+    }
+
+    /// See [`Worker::leave_by_owed_round`](ringsum_protocol::Worker::leave_by_owed_round).
+    pub fn leave_by_owed_round(&self) {
+        self.node.state.lock().worker.leave_by_owed_round();
+    }
+
+    /// Where the next round that the caller will be given begins.
+    pub fn seen(&self) -> Position {
+        self.node.state.lock().worker.seen()
     }
 
     /// The caller has thrown away these sums of the step that it was last given.
@@ -166,6 +183,7 @@ impl Ring {
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
         let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
-        Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }
+        let (flushed, is_owed) = (at.is_flush() && !at.is_owed_round(), at.is_owed_round());
+        Step { number: at.step, model_step, round, notes, flushed, is_owed, absent, report }
     }
 }

@@ -141,6 +141,7 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
+    pub(super) estate: Mutex<super::heir::Estate>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
@@ -181,6 +182,7 @@ impl Workspace {
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
+            estate: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,
@@ -275,11 +277,15 @@ impl Workspace {
         version.and_then(|version| version.counted).map(|attempt| attempt.step)
     }
 
+    /// Those of the step that staged our residual, if we know that it had a discard.
+    pub(super) fn fates_of_residual(&self) -> &[Fate] {
+        let last = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == self.counted_step());
+        last.map_or(&[], |(_, fates)| fates)
+    }
+
     fn apply_discards(&mut self, step: u64) {
-        let counted = self.counted_step();
-        let last_fates = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == counted);
-        let last_fates = last_fates.map_or(&[][..], |(_, fates)| fates);
-        if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
+        let (counted, last_fates) = (self.counted_step(), self.fates_of_residual().to_vec());
+        if self.discard.get_mut().apply(&mut self.codec, (step, counted), &last_fates) {
             self.residual.note_dropped("is dropped, since it may hold a step that was discarded");
         }
         if self.delivers && self.discard.get_mut().unjudged_before == Some(step) {
@@ -299,6 +305,10 @@ impl Workspace {
     fn leave_in_place(&self, chunk: &Chunk) -> Option<u64> {
         let fates = &self.codec.fates()[chunk.tensors.clone()];
         if self.codec.delivers_all() || fates.iter().any(|&fate| fate != Fate::Counts) {
+            return None;
+        }
+        // A leaver's last step must find any damage, which would otherwise end its hand-over.
+        if self.estate.lock().is_leaving {
             return None;
         }
         let values = self.codec.layout().values(chunk.blocks.clone());

@@ -96,7 +96,7 @@ def test_a_listener_beyond_loopback_would_be_seen(addresses_of):
 @pytest.mark.parametrize("store", ["ringsum://head:7400", "etcd://head:2379"])
 def test_no_command_goes_beyond_loopback_when_it_is_sent_there(addresses_of, store):
     for command in (
-        "env RANK=0 WORLD_SIZE=1 python train.py",
+        "env RANK=0 WORLD_SIZE=1 RINGSUM_JOB=speech python train.py",
         "ringsum run --hosts 1 -- python train.py",
         "ringsum coordinator --listen head:7401",
         "ringsum status --serve --listen head:7401",

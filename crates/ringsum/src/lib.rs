@@ -20,6 +20,7 @@ mod config;
 mod descriptors;
 mod desk;
 mod failpoint;
+mod finished;
 mod floats;
 mod job_config;
 mod log;
@@ -43,7 +44,6 @@ mod rpc;
 mod slice_memory;
 mod status;
 mod timeline;
-mod turns;
 mod watchdog;
 
 pub use backend::{

@@ -13,6 +13,7 @@ from ringsum.core.errors import LOST
 from ringsum.lab import Fleet
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples" / "recipe" / "finetune_whisper.py"
+ARMS, LOG = ("16x", "float32"), "output.txt"
 WORKERS = 4
 KILL_AT, DRAIN_AT, PAUSE_AT = 5, 20, 35
 LEAST_COMPRESSION = 15
@@ -30,18 +31,27 @@ class Course:
     """Of the log's writer, in each step that follows one which it wrote too."""
     held_out: list[tuple[float, float]] = field(default_factory=list)
     """Each evaluation's loss and word error rate."""
-    sent: dict[tuple[str, int], int] = field(default_factory=dict)
-    """The bytes of this launch so far, by writer and step."""
+    _sent: dict[str, tuple[int, int]] = field(default_factory=dict)
+    """Each writer's last step, and its bytes by then."""
+
+    @classmethod
+    def read(cls, log: Path) -> "Course":
+        course = cls()
+        for line in log.read_text().splitlines():
+            course.hear(*line.split(": ", 1))
+        return course
 
     def hear(self, writer: str, line: str) -> None:
         if found := re.match(r"(\d+) values are trained", line):
             self.values = int(found[1])
+            self._sent.pop(writer, None)  # It is a new process.
         elif found := re.match(r"step \d+: (\d+) errors in (\d+) words, loss (\S+)", line):
             self.held_out.append((float(found[3]), int(found[1]) / int(found[2])))
         elif found := re.match(r"step (\d+): loss (\S+), (\d+) workers, (\d+) bytes", line):
             step, workers, sent = int(found[1]), int(found[3]), int(found[4])
-            self.losses[step], self.sent[writer, step] = float(found[2]), sent
-            if before := self.sent.get((writer, step - 1)):
+            last, before = self._sent.get(writer, (None, 0))
+            self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
+            if last == step - 1:
                 float32_bytes = 2 * (workers - 1) / workers * 4 * self.values
                 self.compressions[step] = float32_bytes / (sent - before)
 
@@ -49,9 +59,14 @@ class Course:
 def main() -> None:
     parser = argparse.ArgumentParser(prog=f"python -m {__spec__.name}", description=__doc__)
     parser.add_argument("folder", type=Path, help="for the checkpoints of its two jobs")
-    parser.add_argument("--epochs", type=int, default=3)
+    parser.add_argument("--epochs", type=int, default=2)
+    parser.add_argument(
+        "--train", nargs="*", choices=ARMS, default=ARMS, help="any other is read from its last log"
+    )
     options = parser.parse_args()
-    ours, exact = (train(options.folder / arm, options.epochs) for arm in ("16x", "float32"))
+    for arm in options.train:
+        train(options.folder / arm, options.epochs)
+    ours, exact = (Course.read(options.folder / arm / LOG) for arm in ARMS)
 
     print("| | float32 | 16x |\n|---|--:|--:|")
     thirds = (np.array_split([*it.losses.values()], 3) for it in (exact, ours))
@@ -69,27 +84,28 @@ def main() -> None:
         raise SystemExit(f"The held-out loss ends {gap:.1f}% above float32's")
 
 
-def train(folder: Path, epochs: int) -> Course:
+def train(folder: Path, epochs: int) -> None:
     """The folder's name says whether the sums are float32."""
     shutil.rmtree(folder, ignore_errors=True)
-    command = [sys.executable, str(EXAMPLE), f"--folder={folder}", f"--epochs={epochs}"]
+    folder.mkdir(parents=True)
+    command = [sys.executable, str(EXAMPLE), f"--folder={folder}/job", f"--epochs={epochs}"]
     env = {"OMP_NUM_THREADS": "1", "RINGSUM_UNCOMPRESSED": str(int(folder.name == "float32"))}
     course, faults = Course(), {DRAIN_AT, PAUSE_AT}
 
     def hear(worker: str, line: str, _is_error: bool) -> None:
         print(f"{folder.name} {worker}: {line}", flush=True)
+        with (folder / LOG).open("a") as log:
+            log.write(f"{worker}: {line}\n")
         course.hear(worker, line)
         if (step := max(course.losses, default=0)) in faults:
             faults.remove(step)
             fleet.workers["w2"].ask_to_stop() if step == DRAIN_AT else fleet.ask_to_stop(math.inf)
 
     for words, expected in ([f"--kill-at={KILL_AT}"], LOST), ([], 0):
-        course.sent.clear()
         with Fleet(command + words, WORKERS, env=env, output=hear) as fleet:
             fleet.start()
             if (code := fleet.wait(restarts=1)) != expected:
                 raise SystemExit(f"The {folder.name} job ended with code {code}, not {expected}")
-    return course
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ ON_A_CPU = [name for name in TASKS if not name.startswith("large")]
 
 def main() -> None:
     options = _options()
+    corpora.CACHE.mkdir(parents=True, exist_ok=True)
     for task in options.tasks:
         TASKS[task].prepare()
     processes.preload(worker.__name__)

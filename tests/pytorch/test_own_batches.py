@@ -2,14 +2,14 @@
 
 import itertools
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 import ringsum
 import torch
 from ringsum.torch import EvalLoader, Loader, Unsupported
 from test_loader import counting, flat, saved, steps_of
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, SubsetRandomSampler
 
 
 class Batches:
@@ -37,6 +37,7 @@ class Stream(Batches, IterableDataset):
 def loader_of(model, kind, rank=0, workers=1, **settings):
     if kind == "stream":
         inner = DataLoader(source := Stream(rank, workers), batch_size=None)
+        settings.setdefault("on_other_order", "refuse")
     else:
         source = Batches() if kind == "whole" else Batches(rank, workers)
         inner = DataLoader(range(46), batch_sampler=source)
@@ -99,15 +100,44 @@ def test_workers_that_may_run_out_are_refused_at_once_until_the_script_knows(job
     assert all("spare_batches=True" in str(error) for error in job.errors(range(2), make))
 
 
-def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(wrap):
+def test_a_flat_loop_whose_length_was_wrong_is_given_no_repeat(wrap):
     class Boasting(Stream):
         def __len__(self):
             return 24
 
-    loader, seen = Loader(model := counting(wrap), Boasting(), is_whole=False, accumulation=2), []
-    with pytest.raises(Unsupported, match="spare_batches=True"):
+    loader, seen = (
+        Loader(
+            model := counting(wrap),
+            Boasting(),
+            is_whole=False,
+            accumulation=2,
+            on_other_order="refuse",
+        ),
+        [],
+    )
+    with pytest.raises(Unsupported, match=r"len\(\) was wrong.*loader.steps"):
         [*steps_of(model, (seen.append(each.tolist()) or each for each in loader), 2)]
     assert len({*flat(seen)}) == len(flat(seen)) == 44
+
+
+def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(job, wrap):
+    class Boasting(Stream):
+        def __len__(self):
+            return 12
+
+    def train(rank):
+        loader = Loader(
+            model := counting(wrap, rank, 2),
+            Boasting(rank, 2),
+            is_whole=False,
+            on_other_order="refuse",
+        )
+        batches = iter(loader)
+        assert len([*itertools.islice(steps_of(model, batches), 11)]) == 11
+        with pytest.raises(Unsupported, match="spare_batches=True") if rank else nullcontext():
+            next(batches)
+
+    job.each(range(2), train)
 
 
 def test_a_distributed_sampler_has_said_so_itself(job, wrap):
@@ -155,13 +185,39 @@ def test_an_overflow_in_an_epochs_last_step_adds_no_step(job, wrap):
 
 
 @pytest.mark.parametrize("kind", ["own", "stream"])
-def test_a_resume_in_another_order_counts_the_rest_of_its_epoch_as_lost(wrap, kind, caplog):
+def test_a_resume_in_another_order_is_refused_before_any_step(wrap, kind):
     loader, source = loader_of(model := counting(wrap), kind)
     states = [saved(loader) for _ in steps_of(model, loader)]
     source.part = slice(None, None, -1)
     loader.load_state_dict(states[4])
+    with pytest.raises(Unsupported, match="other batches than it had"):
+        next(iter(loader))
+
+
+def test_an_order_that_no_resume_could_have_is_refused_before_the_first_batch(wrap):
+    inner = DataLoader(range(46), 2, sampler=SubsetRandomSampler(range(46)))
+    with pytest.raises(Unsupported, match="each pass over the sampler has another order"):
+        next(iter(Loader(counting(wrap), inner, is_whole=False)))
+
+
+def test_a_stream_must_say_what_a_resume_does_if_its_values_differ(wrap):
+    with pytest.raises(Unsupported, match="random augmentation"):
+        loader_of(counting(wrap), "stream", on_other_order=None)
+
+
+def test_a_misspelt_choice_for_another_order_is_refused(wrap):
+    with pytest.raises(ValueError, match="go on"):
+        loader_of(counting(wrap), "own", on_other_order="go_on")
+
+
+@pytest.mark.parametrize("kind", ["own", "stream"])
+def test_a_resume_that_goes_on_in_another_order_counts_its_rest_as_lost(wrap, kind, caplog):
+    loader, source = loader_of(model := counting(wrap), kind, on_other_order="go on")
+    states = [saved(loader) for _ in steps_of(model, loader)]
+    source.part = slice(None, None, -1)
+    loader.load_state_dict(states[4])
     assert len([*steps_of(model, loader)]) == loader.lost == 18
-    assert "may repeat some samples" in caplog.text
+    assert "may repeat samples" in caplog.text
 
 
 def test_a_sampler_that_counts_its_own_passes_resumes_with_the_jobs_count(wrap):

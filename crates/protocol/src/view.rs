@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::handover::Parts;
+
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
@@ -67,6 +69,8 @@ pub struct ResultDigest {
     pub mixed: bool,
     /// The next step is to be a flush. A refusal's word counts for nothing.
     pub asks_flush: bool,
+    /// The next round is to be an [owed](crate::Owed) one, even after a refusal.
+    pub asks_owed: bool,
     /// The sum leaves the residual of every member of the ring zero.
     pub flushed: bool,
     /// No worker has a residual, even an absent one: no gradient has come since such a flush.
@@ -89,6 +93,8 @@ pub struct Position {
     pub last_sum: Option<Attempt>,
     /// The latest step that was a flush on request, or is to be one.
     pub flush: Option<u64>,
+    /// The latest round that was an [owed](crate::Owed) one, or is to be one.
+    pub owed_round: Option<u64>,
     /// The last sum was a flush.
     pub flushed: bool,
     /// Some worker may hold a residual.
@@ -103,7 +109,10 @@ impl Position {
     pub fn after(self, ring: RingId, result: ResultDigest) -> Self {
         let ResultDigest { digest, flushed, epoch, restarts, .. } = result;
         let has_residuals = !self.is_exact(epoch);
-        let next = Self { round: self.round + 1, digest, has_residuals, epoch, ..self };
+        let round = self.round + 1;
+        let is_owed = result.asks_owed || (result.refused && self.is_owed_round());
+        let owed_round = if is_owed { Some(round) } else { self.owed_round };
+        let next = Self { round, digest, owed_round, has_residuals, epoch, ..self };
         if result.refused {
             return next;
         }
@@ -115,7 +124,12 @@ impl Position {
 
     /// Whether the next step is a flush, which leaves the residuals of its ring exactly zero.
     pub fn is_flush(self) -> bool {
-        self.flush == Some(self.step)
+        self.flush == Some(self.step) || self.is_owed_round()
+    }
+
+    /// Whether that flush takes no gradient, and its sum becomes the [owed](crate::Owed) one.
+    pub fn is_owed_round(self) -> bool {
+        self.owed_round == Some(self.round)
     }
 
     /// The epoch of a worker that loads a checkpoint here.
@@ -124,7 +138,7 @@ impl Position {
     }
 
     /// Whether every residual is zero here, for a worker of this `epoch`. A checkpoint, which holds
-    /// none, then loses nothing, and nor does loading one.
+    /// only the owed sum, then loses nothing, and nor does loading one.
     pub fn is_exact(self, epoch: u64) -> bool {
         !self.has_residuals || epoch == self.next_epoch()
     }
@@ -159,6 +173,8 @@ pub struct Member {
     pub worker: Peer,
     /// As of the start of the ring.
     pub version: ResidualVersion,
+    /// The parts of that version which an earlier life has handed over. They count as zero.
+    pub gone: Parts,
     /// Its link is slow, but the ring cannot do without it.
     pub slow: bool,
 }
@@ -174,7 +190,7 @@ pub enum Reason {
     Diverged,
     NonFinite,
     Closed,
-    /// As `Closed`, but it has no residual, and stays to acknowledge the next view.
+    /// It stays to acknowledge the next view, and to hand its residual over, if it has one.
     Left,
     /// It was leaving, when the others loaded a checkpoint.
     MissedRollback,
@@ -223,11 +239,25 @@ impl fmt::Display for Reason {
 pub struct Absentee {
     pub worker: Peer,
     pub version: ResidualVersion,
+    /// The parts of that version which members had inherited when this ring began.
+    pub gone: Parts,
     /// Where its last ring ended, and so the fate of the attempt that it was part of.
     pub ended: Position,
     pub reason: Reason,
     /// The Euclidean norm of its residual, as last heard. NaN if no survivor heard it.
     pub norm: f64,
+}
+
+impl Absentee {
+    /// Whether it owes the job nothing in this epoch.
+    pub fn is_clear(&self, epoch: u64) -> bool {
+        self.version.is_zero(epoch) || self.gone == Parts::ALL
+    }
+
+    /// An estimate for the parts that are not gone. Each has a little of every tensor.
+    pub fn norm_left(&self) -> f64 {
+        self.norm * (1.0 - self.gone.count() as f64 / Parts::COUNT as f64).sqrt()
+    }
 }
 
 /// A residual that is gone for good.
@@ -350,6 +380,18 @@ impl View {
 
     pub fn name(&self, rank: usize) -> &str {
         &self.members[rank].worker.name
+    }
+
+    /// A member, as a view that starts at `position` would list it.
+    pub fn member_at(&self, rank: usize, position: Position) -> Member {
+        let (version, gone) = (self.version_at(rank, position), self.gone_at(rank, position));
+        Member { version, gone, ..self.members[rank].clone() }
+    }
+
+    /// As [`Member::gone`], once this ring has reached `position`.
+    pub fn gone_at(&self, rank: usize, position: Position) -> Parts {
+        let has_summed = position.last_sum.is_some_and(|sum| sum.ring == self.ring);
+        if has_summed { Parts::NONE } else { self.members[rank].gone }
     }
 
     /// A member's version once this ring has reached `position`.

@@ -15,10 +15,13 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
     assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
     assert!(stats.abstentions > 10_000 && stats.abstentions_part_way > 500, "{stats:?}");
     assert!(
-        [stats.leaves, stats.flushes, stats.loads].iter().all(|&count| count > 500)
+        [stats.leaves, stats.inherited, stats.flushes, stats.loads]
+            .iter()
+            .all(|&count| count > 500)
             && stats.stale_copies > 0,
         "{stats:?}"
     );
+    assert!(stats.owed_rounds > 500 && stats.copies_with_an_owed_sum > 20, "{stats:?}");
     assert!(stats.resumable_calls > 50, "{stats:?}");
     assert!(stats.largest_ring >= 300);
 }

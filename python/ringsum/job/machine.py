@@ -1,14 +1,15 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import compress
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
 from ringsum.core.errors import Error
 from ringsum.core.ring import Ring
-from ringsum.core.step import Array, Step
+from ringsum.core.step import Array
 from ringsum.job import start_from
 from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
@@ -20,11 +21,12 @@ from ringsum.job.hyperparameters import Hyperparameters
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
+from ringsum.job.manifest import Manifest
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
+from ringsum.job.owed import Owed
 from ringsum.job.recipe import Recipe
-from ringsum.job.sample import Readable, Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import SORTED_KEYS, State
 from ringsum.job.tasks import Tasks
@@ -55,20 +57,18 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log, self._readable)
+        self._failures = Failures(recipe.max_dropped, self.log)
+        self.last_batch = self._failures.last_batch
         self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
         self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
         self.ledger = self.training.ledger
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
-        self._sample = Sample(recipe.catalogue.data, recipe.accept)
-        scored = {
-            name: task.catalogue.data for name, task in recipe.tasks.items() if task.catalogue
-        }
-        self._scored_samples = ScoredSamples(scored, recipe.accept, recipe.catalogue.data)
+        self._manifest = Manifest(recipe.catalogue.data, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
+        self._owed = Owed()
         own = {
             "course": course,
             "ledger": self.ledger,
@@ -78,9 +78,9 @@ class Machine:
             "absences": self.absences,
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
-            "sample": self._sample,
-            "scored samples": self._scored_samples,
+            "sample": self._manifest,
             "codec": self._codec,
+            "owed": self._owed,
         }
         self.state = parts.state(recipe.declared | {f"({k})": each for k, each in own.items()})
         self.state.accepts_sorted_keys = SORTED_KEYS in recipe.accept
@@ -176,7 +176,6 @@ class Machine:
     def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
-        self._scored_samples.adopt_copy()
 
     def apply(
         self,
@@ -198,19 +197,23 @@ class Machine:
         self._judge_absences(notes, lost, has_worked=has_worked)
         if counts and course.agenda and not is_launch:
             self.tasks.judge_absences(notes, ledger)
-        if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
-            exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
             self._count(exchange, outcome, notes)
         ledger.seat(crew, notes.names)
         if restarted:
             ledger.pass_on(restarted)
+        if not (course.agenda or self.is_done) and ledger.list_again():
+            self._has_stale_reads = True
+            self.log.add(
+                warning=f"an earlier ringsum had begun epoch {ledger.epoch}, whose shards a task "
+                "has since changed. It starts again, so batches that it had counted will repeat"
+            )
         if not course.agenda and self._listed_in != ledger.epoch:
             self._listed_in = ledger.epoch
             ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
-        ledger.deal(vacated=vacated, may_list=not course.agenda)
+        ledger.deal(vacated=vacated, may_list=not (course.agenda or course.stopped_under))
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -219,10 +222,15 @@ class Machine:
         if not (lost or unheard or absences.away):
             return
         new, were_away = ledger.names_of(notes.details("new")), {*absences.away}
+        leavers = {*ledger.names_of(self.course.signalled)}
         for seat, batches in absences.verdicts(notes, {*ledger.names_of(notes.names)}, new):
             self._failures.judge_lost(catalogue, seat, batches)
         for seat in dict.fromkeys(lost + unheard) if has_worked else ():
-            if seat in were_away or not (batches := self.training.next_batches(seat)):
+            if (
+                seat in were_away
+                or seat in leavers
+                or not (batches := self.training.next_batches(seat))
+            ):
                 continue
             if seat in new or (seat in lost and ledger.present[ledger.seats_of([seat])]):
                 self._failures.judge_lost(catalogue, seat, batches)
@@ -264,13 +272,13 @@ class Machine:
     def _run_tasks(self) -> None:
         """Each epoch has its own, though a stream may complete several epochs in one round."""
         course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
-        self.tasks.run_those_ready(self.ledger)
+        self.tasks.run_those_ready()
         while not (catalogue.data.is_indexed or course.agenda):
             if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
                 return
             self._failures.forget(catalogue.name, ledger.is_over)
             self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
-            self.tasks.run_those_ready(self.ledger)
+            self.tasks.run_those_ready()
 
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
@@ -282,9 +290,10 @@ class Machine:
             self.tasks.schedule_start()
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
-        fits = self._codec.get("order") == _ORDER_OF_TENSORS and _loads(ring, self._codec)
+        saved = self._codec | self._owed.take_loaded()
+        fits = saved.get("order") == _ORDER_OF_TENSORS and _loads(ring, saved)
         if not fits:
-            ring.load_state_dict(self._codec | {"codec": ring.state_dict()["codec"]})
+            ring.load_state_dict(saved | {"codec": ring.state_dict()["codec"]})
         if not fits and not self.recipe.rank:
             logger.warning(
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
@@ -293,23 +302,21 @@ class Machine:
         self._hyperparameters.put_in_changes(
             is_accepted=bool(changed), has_start_from=bool(self.recipe.start_from)
         )
-        if has_new_data := bool(changed & {"data", "seed"}):
+        if has_new_data := self._manifest.resume() or bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
-        self._sample.resume(has_new_data=has_new_data)
-        self._scored_samples.resume()
         if self.ledger.has_other_turns:
             course.turn = 0
-        self.ledger.to_skip += start.skip_batches
+        self._skip(start.skip_batches)
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
-        self.ledger.resume(has_new_data=has_new_data)
+        self.ledger.resume(has_new_data=has_new_data, has_tasks_due=bool(course.agenda))
         is_accepted = SHARD_ORDER in start.accepted
         if is_accepted and not course.accepts_order:
             self._rewind_shards()
         course.may_rewind, course.accepts_order = is_accepted and course.accepts_order, is_accepted
         self.tasks.resume()
         self.absences.resume()
-        course.pause_at, course.owes_flush, course.signalled = None, False, []
+        course.is_pausing, course.signalled = False, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
@@ -323,16 +330,33 @@ class Machine:
             )
         self._run_tasks()
 
-    def before_save(self, ring: Ring) -> dict[str, Any]:
-        """Returns what the folder's log is to say of the checkpoint."""
+    @contextmanager
+    def saving(self, ring_state: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+        """Around the start of a save. Gives what the folder's log is to say of the checkpoint."""
         if renamed := self._named.keys() ^ dict(self.recipe.objects["model"].named_parameters()):
             raise JobError(
                 f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
                 "load it. Prune or reparametrize it before you make the Job"
             )
         self.course.carries = False  # A resume has no carried batch, and must do as we do.
-        self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
-        return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+        with self._owed.saving(ring_state) as rest:
+            self._codec.update(rest, order=_ORDER_OF_TENSORS)
+            yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+
+    def _skip(self, batches: int) -> None:
+        if self.recipe.catalogue.data.is_indexed:
+            self.ledger.to_skip += batches
+        elif batches:
+            raise JobError(
+                "--skip-batches cannot tell which of a Stream's batches had followed that step. "
+                "Run `ringsum rollback` again without it, and name their shards in the Stream's "
+                "leave_out=. In update(), job.unit(batch) gives a batch's shard"
+            )
+        elif rest := self.ledger.to_skip:
+            self.ledger.to_skip = 0
+            self.log.add(
+                warning=f"a Stream skips no batches, so the last {rest} of a skip will count"
+            )
 
     def _rewind_shards(self) -> None:
         self._has_stale_reads = True
@@ -351,13 +375,7 @@ class Machine:
         self.ledger.epoch = place.epoch
         self.ledger.resume(has_new_data=True)
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
-        self.tasks.run_those_ready(self.ledger)
-
-    def _readable(self, data: str, source: int) -> Readable:
-        if data != self.recipe.catalogue.name:
-            return max(self._scored_samples.readable(data), Readable(data in self.tasks.scored))
-        has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
-        return max(self._sample.readable(source), Readable(has_counted))
+        self.tasks.run_those_ready()
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

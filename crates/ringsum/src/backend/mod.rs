@@ -3,8 +3,10 @@
 mod body;
 mod debts;
 mod discard;
+pub(crate) mod heir;
 mod keeper;
 mod outputs;
+pub(crate) mod owed;
 mod result;
 mod shares;
 #[cfg(test)]

@@ -12,11 +12,14 @@ use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, OWNER,
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::{digest, encode};
-use ringsum_protocol::{Backend, BadValue, Encoded, Extent, Frame, Keeper, Position, Summary};
+use ringsum_protocol::{
+    Backend, BadValue, Encoded, Extent, Frame, Keeper, Owed, Position, Summary,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::debts::Debts;
 use super::discard::Discard;
+use super::owed::{self, Share};
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
@@ -62,11 +65,18 @@ pub struct Sums {
     pub values: usize,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
+    owed: Option<Owed>,
 }
 
 impl ringsum_protocol::Sums for Sums {
     fn footprint(&self) -> usize {
-        BYTES_PER_TENSOR * self.measures.len() + self.result.as_ref().map_or(0, |r| r.footprint())
+        BYTES_PER_TENSOR * self.measures.len()
+            + self.result.as_ref().map_or(0, |r| r.footprint())
+            + self.owed.as_ref().map_or(0, |owed| owed.values.len())
+    }
+
+    fn owed(&self) -> Option<&Owed> {
+        self.owed.as_ref()
     }
 
     fn energy(&self) -> f64 {
@@ -131,6 +141,7 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
+    pub(super) estate: Mutex<super::heir::Estate>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
@@ -147,6 +158,11 @@ pub struct Workspace {
     /// The other processes of a replica, and their part in the attempt under way.
     shares: Option<Arc<Shares>>,
     sharing: Option<Sharing>,
+    owed: Option<Owed>,
+    /// Where the attempt under way decodes to, if it is an owed round.
+    owed_room: Option<Outputs>,
+    /// Of the attempt under way.
+    members: usize,
 }
 
 impl Workspace {
@@ -166,6 +182,7 @@ impl Workspace {
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
+            estate: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,
@@ -175,6 +192,9 @@ impl Workspace {
             threads: 1,
             shares: None,
             sharing: None,
+            owed: None,
+            owed_room: None,
+            members: 1,
         })
     }
 
@@ -257,11 +277,15 @@ impl Workspace {
         version.and_then(|version| version.counted).map(|attempt| attempt.step)
     }
 
+    /// Those of the step that staged our residual, if we know that it had a discard.
+    pub(super) fn fates_of_residual(&self) -> &[Fate] {
+        let last = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == self.counted_step());
+        last.map_or(&[], |(_, fates)| fates)
+    }
+
     fn apply_discards(&mut self, step: u64) {
-        let counted = self.counted_step();
-        let last_fates = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == counted);
-        let last_fates = last_fates.map_or(&[][..], |(_, fates)| fates);
-        if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
+        let (counted, last_fates) = (self.counted_step(), self.fates_of_residual().to_vec());
+        if self.discard.get_mut().apply(&mut self.codec, (step, counted), &last_fates) {
             self.residual.note_dropped("is dropped, since it may hold a step that was discarded");
         }
         if self.delivers && self.discard.get_mut().unjudged_before == Some(step) {
@@ -283,6 +307,10 @@ impl Workspace {
         if self.codec.delivers_all() || fates.iter().any(|&fate| fate != Fate::Counts) {
             return None;
         }
+        // A leaver's last step must find any damage, which would otherwise end its hand-over.
+        if self.estate.lock().is_leaving {
+            return None;
+        }
         let values = self.codec.layout().values(chunk.blocks.clone());
         let (checksum, energy) = self.residual.leave_in_place(values)?;
         *self.waiting_energy.lock() += energy;
@@ -301,12 +329,22 @@ impl Workspace {
             written_off: Vec::new(),
             turn: Turn::of(codec),
             result: None,
+            owed: None,
         }
+    }
+
+    /// A step has used the owed sum up. If it was an owed round, it has decoded the next.
+    fn renew_owed(&mut self, sums: &mut Sums) {
+        // SAFETY: `&mut self` excludes any job, and the room is dropped.
+        sums.owed = self.owed_room.take().map(|room| unsafe { owed::freeze(room.sums, 0) });
+        self.residual.share = None;
+        self.owed.clone_from(&sums.owed);
     }
 
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
     fn keep(&self, at: Position, result: &[Frame], is_delivered: bool) -> Option<Arc<StepResult>> {
-        (!is_delivered || self.outputs.divisor_block().is_some()).then(|| {
+        let is_wanted = !is_delivered || self.outputs.divisor_block().is_some();
+        (is_wanted && !at.is_owed_round()).then(|| {
             Arc::new(StepResult {
                 codec_step: self.codec_step(at.step),
                 is_flush: at.is_flush(),
@@ -334,6 +372,9 @@ impl Backend for Workspace {
         self.delivers = delivers;
         self.apply_discards(at.step);
         self.write_off_stale();
+        self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
+        self.residual.share =
+            self.owed.clone().map(|owed| Share::new(owed, self.members, &mut self.codec));
         *self.waiting_energy.get_mut() = 0.0;
         self.attempted = Some(at.step);
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
@@ -415,6 +456,10 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
+        if let Some(owed) = &self.owed_room {
+            // SAFETY: as below.
+            return unsafe { owed.decode(codec, step, blocks, result, None) };
+        }
         if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some() {
             return;
         }
@@ -450,6 +495,7 @@ impl Backend for Workspace {
         if !self.codec.layout().is_usual() {
             *self.spent.get_mut() = result.to_vec();
         }
+        self.renew_owed(sums);
         self.overflows = 0;
         let fates = self.codec.fates();
         self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));
@@ -465,10 +511,12 @@ impl Backend for Workspace {
     fn replay(&mut self, at: Position, frames: &[Frame], _: bool) -> Sums {
         let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
         begin(&mut self.codec, at.is_flush());
+        self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
+        let outputs = self.owed_room.as_ref().unwrap_or(&self.outputs);
         // SAFETY: `&mut self` excludes any job.
-        let measures =
-            unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
-        let sums = Sums { result, ..self.sums(measures) };
+        let measures = unsafe { decode_all(&self.codec, step, frames, outputs, self.threads) };
+        let mut sums = Sums { result, ..self.sums(measures) };
+        self.renew_owed(&mut sums);
         self.debts.follow(&sums.measures, &[]);
         // The step may have counted our attempt at it, so what that wrote off is announced.
         let was_attempted = self.attempted.take() == Some(at.step);
@@ -483,8 +531,21 @@ impl Backend for Workspace {
         at.is_flush() || (0..layout.tensors().len()).all(|tensor| layout.usual_bits(tensor) == 32)
     }
 
+    fn owed(&self) -> Option<&Owed> {
+        self.owed.as_ref()
+    }
+
+    fn set_owed(&mut self, owed: Option<Owed>) {
+        self.owed = owed;
+    }
+
+    fn take_seat(&mut self, _: usize, members: usize) {
+        self.members = members;
+    }
+
     fn state_digest(&self) -> u64 {
-        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch))
+        let owed = self.owed.as_ref().map(|owed| owed.digest);
+        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch, owed))
     }
 
     fn save_codec(&self, step: u64) -> Vec<u8> {

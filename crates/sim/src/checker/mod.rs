@@ -51,10 +51,14 @@ pub struct Checker {
     absent_since: BTreeMap<Name, Duration>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
+    /// Those that have been told that they may go without losing anything.
+    pub cleared: BTreeSet<Incarnation>,
     /// Those that have dropped a damaged residual, which no view has announced yet.
     pub unannounced: BTreeSet<Incarnation>,
     /// Those that ever handed in a part without theirs.
     damaged: BTreeSet<Name>,
+    /// The job has owed rounds, and checkpoints with an owed sum.
+    pub has_owed_sums: bool,
     pub lineage: Lineage,
     pub losses: Losses,
 }
@@ -79,6 +83,10 @@ impl Checker {
         first.flat_map(|view| &view.members).map(|member| member.worker.incarnation)
     }
 
+    pub fn tokens_inherited(&self) -> u64 {
+        self.ledger.inherited
+    }
+
     pub fn round_count(&self) -> u64 {
         self.rounds.len() as u64
     }
@@ -101,8 +109,9 @@ impl Checker {
         }
     }
 
-    /// A member says that these ranks were late. Only a leaver may lack a gradient and not be.
-    pub fn skipped(&self, attempt: Attempt, late: &[usize]) {
+    /// A member says that these ranks were late. Only a leaver may lack a gradient and not be, but
+    /// an owed round takes nobody's.
+    pub fn skipped(&self, &Outcome { attempt, is_owed, .. }: &Outcome, late: &[usize]) {
         let Some(view) = self.view(attempt.ring) else { return };
         let enough = view.members.len() - late.len() >= view.quorum.min_workers;
         promise!("one side", enough, "{attempt:?} skipped {late:?}");
@@ -110,7 +119,7 @@ impl Checker {
         for (worker, Contribution { gradient, .. }) in
             self.contributions.get(&attempt).into_iter().flatten()
         {
-            let is_true = match late.contains(worker) {
+            let is_true = match late.contains(worker) || is_owed {
                 true => gradient.is_none(),
                 false => gradient.is_some() || self.leavers.contains(worker),
             };
@@ -192,9 +201,9 @@ impl Checker {
         let mut epochs = self.contributions[&outcome.attempt].values().map(|given| given.epoch);
         let epoch = epochs.next().expect("a ring has members");
         promise!("agreement", epochs.all(|each| each == epoch), "round {round} mixes two models");
-        self.ledger.enter_epoch(epoch);
+        self.ledger.enter_epoch(epoch, self.has_owed_sums);
         if let Some(sum) = &outcome.sum {
-            self.settle(outcome.attempt, sum);
+            self.settle(outcome.attempt, (sum, outcome.is_owed));
         }
         let is_whole = self.views[&outcome.attempt.ring].absent.is_empty();
         let must_be_exact = outcome.sum.is_some() && outcome.result.flushed && is_whole;
@@ -206,12 +215,14 @@ impl Checker {
         promise!("abort", told.is_none(), "{told:?} was told that {attempt:?} did not count");
     }
 
-    fn check_contributions(&self, Outcome { attempt, skipped, notes, sum, .. }: &Outcome) {
+    fn check_contributions(&self, outcome: &Outcome) {
+        let Outcome { attempt, skipped, notes, sum, is_owed, .. } = outcome;
         let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
         let enough = members.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
-        let is_whole = skipped.is_empty() && self.founders().all(|it| view.rank_of(it).is_some());
+        let is_whole = (skipped.is_empty() || *is_owed)
+            && self.founders().all(|it| view.rank_of(it).is_some());
         promise!("lockstep", is_whole || !view.is_lockstep, "{attempt:?} lacks a worker");
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());
@@ -233,7 +244,7 @@ impl Checker {
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
-    fn settle(&mut self, attempt: Attempt, sum: &[Token]) {
+    fn settle(&mut self, attempt: Attempt, sum: (&[Token], bool)) {
         let last = self.last_sum.replace(attempt).map(|last| last.step);
         let follows = attempt.step == last.map_or(0, |last| last + 1);
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
@@ -279,7 +290,7 @@ impl Checker {
 
     /// A new run begins, and is owed nothing by the last.
     pub fn bootstrapped(&mut self, view: &Arc<View>, founders: &[Founder]) {
-        *self = Self::default();
+        *self = Self { has_owed_sums: self.has_owed_sums, ..Self::default() };
         for Founder { worker, .. } in founders.iter().filter(|founder| founder.leftover != 0.0) {
             let told = view.write_offs.iter().any(|lost| lost.worker == worker.name);
             promise!("conservation", told, "{} lost the last run's residual silently", worker.name);
@@ -294,10 +305,13 @@ impl Checker {
             let worker = Name::parse(&lost.worker);
             let bearers = self.views.values().filter_map(|it| it.find(&lost.worker));
             bearers.for_each(|(peer, _)| _ = self.unannounced.remove(&peer.incarnation));
+            let last = self.newest.as_ref().and_then(|last| last.find(&lost.worker));
+            let was_cleared =
+                last.is_some_and(|(peer, _)| self.cleared.contains(&peer.incarnation));
             let honest = self.forfeited.contains_key(&worker)
                 || self.is_doubled(worker)
                 || self.damaged.contains(&worker)
-                || is_long_absent(worker);
+                || (is_long_absent(worker) && !was_cleared);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
             // A whole residual is written off only as its worker is struck off, or admitted.
             let is_member = |view: &View, it| view.rank_of(it).is_some();

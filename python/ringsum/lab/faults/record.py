@@ -7,7 +7,7 @@ Every line has a `kind` and a `time`. A worker writes, in the order that they ha
     submit    step, model, tickets, gradient, bad, behind   before the call is made
               and spike, abstains, asks_for_flush, if so  NaN in `gradient` is an absent tensor
     step      number, digest, model, tickets, sums      and members if they changed
-              and skipped, flushed, if so
+              and skipped, flushed, owed, if so         the sum of an owed round, which is flushed
     state     number, digest, exact                     state_dict, after each step
     refusal   step, worker                              BadInput
     aborted, unknown, stale                             StepAborted, OutcomeUnknown, StaleGradient
@@ -15,7 +15,8 @@ Every line has a `kind` and a `time`. A worker writes, in the order that they ha
     residual  digest, norm, values, behind              whenever the outcome of every call is known
     told      write_offs                                those that are new
     restored  step, saved_after, announced              load_state_dict, and if it wrote off
-    leaving, left   step; and flushed, once it has      leave, or close
+    leaving   step, and hands_over unless it closes     leave, or close
+    left      step, flushed                             whether leave returned True
     interrupted, forked                                 a call is made again; a child is forked
     done, failed
 

@@ -73,5 +73,5 @@ The loss is negative since a ring of 19 is 0.02 s a step faster. The wire is idl
 ## What is left
 
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
-- A pause does not wait for a hand-over. The parts that are left are written off aloud, and that checkpoint is not exact.
+- A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

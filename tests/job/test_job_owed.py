@@ -1,7 +1,10 @@
 """A pause, an exact save and a leaver keep the residuals, and put none of them into an update."""
 
+import os
 import shutil
-from signal import SIGKILL, SIGTERM
+import threading
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 import torch
@@ -10,7 +13,8 @@ from job_scripts import Script, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
 from ringsum.job import load_checkpoint, requests, tasks
-from ringsum.torch import Batches
+from ringsum.torch import Batches, exchange
+from support import until
 from torch import nn
 
 FULL_STEPS = 6
@@ -128,3 +132,51 @@ def test_a_leaver_before_short_steps_leaves_them_their_size(launch):
     crew = launch(Draining).ends(0, 0, 128 + SIGTERM)
     assert max(norms(crew).values()) < 150  # One item's gradient has about 70.
     assert "w2 is written off" not in crew.output()
+
+
+class FreezesInItsHandOver(Script):
+    """w0 leaves, and stops as soon as it has stepped out. w1 then asks for a pause."""
+
+    epochs, micro_batches = None, 1
+    options = {"bits": 2, "heartbeat_timeout": 120, "save_every": None}
+    faults = [("w0", "loss", 2, SIGTERM)]
+
+    def make_model(self):
+        return nn.Sequential(nn.Linear(8, 2048), nn.Linear(2048, 2048), nn.Linear(2048, 4))
+
+    def make_state(self):
+        return {}
+
+    def update(self):
+        pass
+
+    def main(self):
+        def join(*arguments, join=exchange.join, **settings):
+            ring = join(*arguments, **settings)
+            threading.Thread(target=self.watch, args=[ring], daemon=True).start()
+            return ring
+
+        exchange.join = join
+        super().main()
+
+    def watch(self, ring):
+        while "w0" in ring.members:
+            time.sleep(0.0005)
+        if self.name == "w0":
+            os.kill(os.getpid(), SIGSTOP)
+        elif self.name == "w1":
+            self.job.request("pause")
+            until(Folder("exp").newest)
+            rounds = ring.next_step
+            until(lambda: ring.next_step > rounds + 50)
+            self.record("waiting")
+
+
+def test_a_pause_waits_for_a_hand_over_that_is_under_way_and_loses_no_residual(launch):
+    crew = launch(FreezesInItsHandOver)
+    crew.wait_until_frozen("w0")
+    until(lambda: crew.events("waiting") or "and paused" in crew.output("w1"))
+    crew.signal("w0", SIGCONT)
+    assert "written off" not in crew.ends(128 + SIGTERM, LOST, LOST).output()
+    resumed = launch(variant(FreezesInItsHandOver, steps=1, faults=(), watch=id), 2)
+    assert "written off" not in resumed.ends().output()

@@ -189,6 +189,10 @@ impl Ring {
         py.detach(|| self.ring.seen().is_flush())
     }
 
+    fn is_inheriting(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_inheriting())
+    }
+
     fn is_owed_round_next(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.seen().is_owed_round())
     }

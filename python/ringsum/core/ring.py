@@ -144,6 +144,11 @@ class Ring:
             self._core.request_owed_round()
 
     @property
+    def is_inheriting(self) -> bool:
+        """Whether this worker has a part in a leaver's hand-over that more steps would end."""
+        return self._core.is_inheriting()
+
+    @property
     def is_owed_round_next(self) -> bool:
         """It is the same on every worker that has been given the same rounds."""
         return self._core.is_owed_round_next()

@@ -42,6 +42,8 @@ _SECONDS_IDLE = 0.005
 _SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_STAY = 7.5
 """For a leaver that finds the others too few without it."""
+_SECONDS_FOR_HAND_OVERS = 60.0
+"""A pause waits no longer for those under way. One ends with a view, and the store may be down."""
 _SIGNALLED = 128 + signal.SIGTERM
 _ALONE = {"rank": 0, "workers": 1}
 
@@ -73,6 +75,7 @@ class Rounds:
         """Its tries at a batch since one was last on time, and its reports between them."""
         self._copies = 0
         self._save_began = time.monotonic()
+        self._awaits_leavers_until: float | None = None
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
         self._was_late = False
@@ -194,6 +197,7 @@ class Rounds:
         else:
             exchange.begin(0.0 if (exact := self._checkpoints.parts()) else None)
         self._report_log(note)
+        self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
@@ -222,6 +226,14 @@ class Rounds:
         if self._machine.log.holds_training():
             note.details["far behind"] = True
             time.sleep(_SECONDS_FOR_THE_LOG)
+
+    def _report_hand_overs(self, ring: Ring, note: Note) -> None:
+        if self._course.is_pausing and ring.is_inheriting:
+            now = time.monotonic()
+            self._awaits_leavers_until = self._awaits_leavers_until or now + _SECONDS_FOR_HAND_OVERS
+            if now < self._awaits_leavers_until:
+                note.details["inherits"] = True
+                time.sleep(_SECONDS_IDLE)
 
     # ---- Apply: the same on every worker, whether it took part in the round or replays it
 
@@ -276,12 +288,16 @@ class Rounds:
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         course.is_owed_next = ring.is_owed_round_next
         if self._checkpoints.is_due and not self._ending:
-            self._begin_save(ring, follows_owed=isinstance(outcome, Step) and outcome.is_owed)
+            self._begin_save(
+                ring, notes, follows_owed=isinstance(outcome, Step) and outcome.is_owed
+            )
 
-    def _begin_save(self, ring: Ring, *, follows_owed: bool) -> None:
+    def _begin_save(self, ring: Ring, notes: Notes, *, follows_owed: bool) -> None:
         """An exact save stays due until an owed round has been, and begins straight after that."""
         machine, course, ring_state = self._machine, self._course, ring.state_dict()
         tags = self._checkpoints.wanted_tags
+        if PAUSED in tags and notes.details("inherits") and not ring_state["exact"]:
+            return  # An owed round would lack what a leaver has yet to hand over.
         is_to_be_exact = PAUSED in tags or (self._recipe.exact_saves and not course.is_pausing)
         if is_to_be_exact and not (follows_owed or ring_state["exact"]):
             return ring.request_owed_round()

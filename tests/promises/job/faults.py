@@ -1,6 +1,5 @@
 """What can be done to a job. A fault strikes before its first `yield`, or returns if it cannot."""
 
-import os
 import signal
 import time
 from contextlib import suppress
@@ -72,13 +71,13 @@ def freeze(whom, world, victim, dice):
 
 def one_process(first, then, world, victim, dice):
     """The one that a trap has caught, if any."""
-    with suppress(psutil.Error, IndexError, ProcessLookupError):
+    with suppress(psutil.Error, IndexError):
         processes = psutil.Process(world.launch.process[victim].pid).children()
         caught = [each for each in processes if each.status() == psutil.STATUS_STOPPED]
-        os.kill(pid := dice.choice(caught or processes).pid, first)
+        (process := dice.choice(caught or processes)).send_signal(first)
         yield span(world, dice)
         if then:
-            os.kill(pid, then)
+            process.send_signal(then)
 
 
 def span(world, dice):

@@ -121,6 +121,11 @@ impl Fetching {
             .any(|it| it.incoming.is_some() || (has_room && it.share != it.taken_up()))
     }
 
+    /// Whether we hold some parts, or can hope to fetch some.
+    pub fn is_under_way(&self) -> bool {
+        self.expects_more() || self.sources.iter().any(|source| !source.held.is_empty())
+    }
+
     fn room(&self) -> usize {
         let taken_up = self.sources.iter().map(|source| source.taken_up().count()).sum();
         self.portions.room.saturating_sub(taken_up)

@@ -33,6 +33,14 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    /// Whether more steps would bring a hand-over nearer to the view that ends it. They would not
+    /// for a leaver that has died.
+    pub fn is_inheriting(&self) -> bool {
+        let mut leavers = self.consensus.view().leavers().map(|it| it.worker.incarnation);
+        self.fetching.is_under_way()
+            || leavers.any(|it| self.consensus.parts_left(it) == Parts::NONE)
+    }
+
     /// Once a leave has ended: whether it has lost nothing, and the job can go on.
     pub fn verdict_on_leaving(&self) -> Result<bool, Error> {
         let consensus = &self.consensus;

@@ -144,6 +144,11 @@ impl Ring {
         self.node.state.lock().worker.write_offs().cloned().collect()
     }
 
+    /// See [`Worker::is_inheriting`].
+    pub fn is_inheriting(&self) -> bool {
+        self.node.state.lock().worker.is_inheriting()
+    }
+
     /// Steps out, waits until members have inherited the residual, and then closes. Returns false if
     /// it had to write some of that off, or has left too few members to step. It closes after an
     /// error or an interrupt too.

@@ -36,6 +36,8 @@ Each cell has one seed, after 1,000, 4,000, 8,000 and 16,000 steps.
 The lightest member does well, but one link and one buffer then take the whole residual, and leavers that go together must agree on who is lightest.
 We first meant to give each heir a slice of the model. For any one tile that is the second row. Dealing out the rows costs no more, and needs no agreement.
 
+With the real codec, 8 workers and 200 moves, the energy in each quarter of the run was 1.2, 1.2, 1.4 and 1.3 times that with no moves. With one heir to a leaver it was 1.9, 3.2, 3.8 and 3.0.
+
 **Its limit.** Dealing spreads energy and removes none, so it is bounded only while members repay it as fast as leavers bring it. On steady steps, where a worker lasts for 1,100 steps, it gave 15, 36, 39 and 43,
 against 27 at the end for equal shares. Where a worker lasts for only 190 steps it gave 612 after 2,700 moves, and **1,750 after 16,000, still growing** as the root of time. Halving gave 217 after 2,700.
 No step's error depends on it, and under PyTorch an owed round levels it. If such churn matters, send a second heir half of each value in 8 bits, and the first the rest. That would cost a quarter more bytes, and has not been tried.
@@ -62,6 +64,8 @@ Three runs of each build in turn, on a shared machine at a load of 70. A step ta
 
 The loss is negative since a ring of 19 is 0.02 s a step faster. The wire is idle for most of that job's step. Where it never is, the heirs' links must still carry the residual between them.
 
+When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step of 1.78 s, and the last leaver had exited after 20 s. At 366eaa30 they lost 5.3 steps, and it took 17 s. That is one run each.
+
 ## What went wrong on the way
 
 - **The last leavers stranded one that had left a step before.** They flushed and closed before they had fetched anything. Their flush now waits for the parts, and the heirs tell the leaver themselves, since no further view may come.
@@ -74,4 +78,6 @@ The loss is negative since a ring of 19 is 0.02 s a step faster. The wire is idl
 
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
 - A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
+- A leaver that misses the view which lets it go, until all the other members of its last ring have gone too, takes the job for ended. It writes its residual off aloud. That was seen once in about 1,000 leaves amid crashes.
+- Two of about 12,000 new seeds in each of the simulator's families fail, and do so at 366eaa30 too. In 17180376314 a restart needs a copy that its only fellow, a leaver, cannot give. In 12885411456, in lockstep, a member writes over a view that never took effect. Neither has been traced further.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

@@ -148,7 +148,7 @@ def test_a_debt_far_above_the_steps_is_written_off_aloud_and_not_inherited(job: 
 
 
 def test_residuals_stay_bounded_through_hundreds_of_hand_overs(job: Job) -> None:
-    """Each worker lasts for about 250 steps. Whole residuals that piled up would keep growing."""
+    """Each worker lasts for about 250 steps. With one heir to a leaver, the growth is over 3."""
     shapes, rng = {"weight": (64, 64)}, np.random.default_rng(0)
     rings, energies = job.found(8, shapes), []
 
@@ -170,5 +170,4 @@ def test_residuals_stay_bounded_through_hundreds_of_hand_overs(job: Job) -> None
         rings.append(job.join(f"x{move}", shapes, workers=8, stateless=True))
         assert leaving.result() and not list(rings[-1].catch_up())
         energies.append(energy())
-    growth = [np.mean(quarter) / usual for quarter in np.array_split(energies, 4)]
-    assert max(growth) < 4 and not rings[0].write_offs, growth
+    assert np.mean(energies[MOVES // 4 :]) / usual < 2.2 and not rings[0].write_offs

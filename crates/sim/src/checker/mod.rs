@@ -308,10 +308,10 @@ impl Checker {
             let last = self.newest.as_ref().and_then(|last| last.find(&lost.worker));
             let was_cleared =
                 last.is_some_and(|(peer, _)| self.cleared.contains(&peer.incarnation));
-            let honest = self.forfeited.contains_key(&worker)
+            let is_lost = self.forfeited.contains_key(&worker) || is_long_absent(worker);
+            let honest = (is_lost && !was_cleared)
                 || self.is_doubled(worker)
-                || self.damaged.contains(&worker)
-                || (is_long_absent(worker) && !was_cleared);
+                || self.damaged.contains(&worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
             // A whole residual is written off only as its worker is struck off, or admitted.
             let is_member = |view: &View, it| view.rank_of(it).is_some();

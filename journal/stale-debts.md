@@ -41,3 +41,6 @@ In its place, `core/cancelling.py` warns of the one case in which a step's error
 ## The drawn steps
 
 `tests/drawn_steps.py` draws shapes, sizes over a factor of 1e6, and members up to 10 times apart, which may agree or cancel. All 12 draws of `make test` fail at 366eaa30, with worst errors of 1.5 to 1e12 when they first pass the limit.
+
+With steps scattered over that whole factor, every exact save writes something off, since the debt is far above the median step. Later large steps would have repaid it.
+A rule that told recurring large steps from one spike would keep it, but that is the kind of guess that the rewrite removed. `tuning={"stale_above": "inf"}` keeps every debt.

@@ -1,8 +1,8 @@
-"""Under `Job`, each update's error is bounded by its own size, through a kill and a restart."""
+"""Under `Job`, each update's error is bounded by its own size, through faults and exact saves."""
 
-import signal
 from collections import defaultdict
 from itertools import pairwise
+from signal import SIGKILL, SIGTERM
 
 import numpy as np
 import pytest
@@ -10,6 +10,7 @@ import torch
 from crews import launch  # noqa: F401
 from drawn_steps import LEAST_COMPRESSION, MOST_ERROR, STEPS, Draw, errors, seeds
 from job_scripts import Script, variant
+from ringsum.core.errors import LOST
 from ringsum.torch import Batches, exchange
 from threaded_job import total
 from torch import nn
@@ -18,7 +19,7 @@ from torch import nn
 class Drawn(Script):
     """A batch's gradient is drawn from its number, so every worker can work out the true sum."""
 
-    seed, micro_batches, write_offs = 0, 1, 0
+    seed, pauses_in, save_every, micro_batches, write_offs = 0, 0, 2, 1, 0
 
     def main(self):
         def join(*arguments, join=exchange.join, **settings):
@@ -26,13 +27,18 @@ class Drawn(Script):
             return self.ring
 
         exchange.join = join
-        super().main()
+        try:
+            super().main()
+        finally:  # A pause or a leave may write off after the last update.
+            self.record("end", write_offs=len(self.ring.write_offs) - self.write_offs)
 
     def make_model(self):
         self.draw = draw = Draw(self.seed)
         # Half of the draws keep every debt, so that each of their steps must conserve.
         tuning = draw.tuning | ({"stale_above": "inf"} if self.seed % 2 else {})
         self.options = {"bits": None, "tuning": tuning, "straggler_wait": "inf"}
+        self.options |= {"exact_saves": True, "save_every": self.save_every}
+        self.options |= {"loss_scale": [None, 1024.0][draw.dice.integers(2)]}
         return nn.ParameterDict({name: torch.zeros(shape) for name, shape in draw.shapes.items()})
 
     def make_optimizer(self):
@@ -45,6 +51,8 @@ class Drawn(Script):
         return Batches(range(100_000), 1)
 
     def loss(self, _):
+        if self.job.step >= self.pauses_in and self.once("pause"):
+            self.job.request("pause")
         gradient = self.draw.gradient(self.job.step, *self.job.batch)
         return sum((self.model[k] * torch.from_numpy(v)).sum() for k, v in gradient.items())
 
@@ -71,10 +79,15 @@ class Drawn(Script):
 @pytest.mark.parametrize("seed", seeds(2))
 def test_no_updates_error_passes_its_own_size_and_every_step_conserves(launch, seed):
     dice = np.random.default_rng(seed)
-    kill = "w0", "loss", int(dice.integers(1, STEPS)), signal.SIGKILL
-    workers = int(dice.integers(3, 6))
-    crew = launch(variant(Drawn, seed=seed, faults=[kill], epochs=None), workers)
-    assert crew.code("w0") == -signal.SIGKILL, crew.output()
+    workers, (pauses_in, ends_in) = int(dice.integers(3, 6)), sorted(dice.integers(1, STEPS, 2))
+    save_every = int(dice.choice([2, 3, 1000]))
+    script = variant(Drawn, seed=seed, pauses_in=int(pauses_in), save_every=save_every, epochs=None)
+    launch(script, workers).ends(*[LOST] * workers)
+
+    # After the resume, one worker is killed or drained, and then restarted.
+    number, code = [(SIGKILL, -SIGKILL), (SIGTERM, 128 + SIGTERM)][dice.integers(2)]
+    crew = launch(variant(script, faults=[("w0", "loss", int(ends_in) + 4, number)]), workers)
+    assert crew.code("w0") == code, crew.output()
     crew.start("w0")
     crew.wait_until_it_counts("w0")
     crew.reach(STEPS)
@@ -86,7 +99,6 @@ def test_no_updates_error_passes_its_own_size_and_every_step_conserves(launch, s
     for event in crew.events("sum"):
         steps[event["step"]].append(event)
     assert [*steps] == [*range(len(steps))]
-    del steps[len(steps) - 1]  # The job's last step may be a flush.
     assert max(each["error"] for events in steps.values() for each in events) <= MOST_ERROR
 
     def total_of(key, *numbers):
@@ -94,15 +106,16 @@ def test_no_updates_error_passes_its_own_size_and_every_step_conserves(launch, s
 
     # A worker that is coming back relays, so its residual is known only once it counts again.
     whole, compressions = [step for step in steps if len(steps[step]) == workers], []
-    assert whole[-1] > kill[2]
+    written_off_at = {each["step"] for each in crew.events("end") if each["write_offs"]}
+    assert whole[-1] > ends_in + 4
     for first, last in pairwise([-1, *whole]):
         between = range(first + 1, last + 1)
-        if seed % 2 or not total_of("write_offs", *between):
+        if seed % 2 or not (total_of("write_offs", *between) or written_off_at & {*between}):
             put_off = sum(steps[step][0]["put_off"] for step in between)
             rounding = 2.0**-23 * total_of("size", first, *between)
             growth = total_of("residual", last) - total_of("residual", first)
             assert growth == pytest.approx(put_off, abs=rounding), last
-        if len(between) == 1:
+        if len(between) == 1 and last % save_every:
             sent = total_of("bytes_sent", last) - total_of("bytes_sent", first)
             compressions.append(8 * (workers - 1) * steps[last][0]["values"] / sent)
     assert np.median(compressions) >= LEAST_COMPRESSION

@@ -9,6 +9,7 @@ from ringsum.core.errors import BadInput, Error, StaleGradient
 from ringsum.core.outliers import OutlierWatch
 from ringsum.core.step import Report, Step
 from ringsum.core.tensors import Tensors
+from ringsum.core.unseen import Unseen
 
 logger = logging.getLogger("ringsum")
 
@@ -16,7 +17,8 @@ _WASTED_BEFORE_WARNING = 10
 
 
 class Outcomes:
-    def __init__(self, name: str, tensors: Tensors) -> None:
+    def __init__(self, name: str, tensors: Tensors, unseen: Unseen) -> None:
+        self._unseen = unseen
         self._name, self._tensors = name, tensors
         self._measured: dict[str, list[float]] = {}
         self._cancelling, self._outliers = CancellingWatch(name), OutlierWatch(name)
@@ -51,4 +53,5 @@ class Outcomes:
         self._outliers.note(raw.model_step, report)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
-        return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)
+        rest = skipped, raw.flushed, raw.notes, absent, raw.is_owed
+        return Step(raw.number - self._unseen.steps, raw.members, sums, report, *rest)

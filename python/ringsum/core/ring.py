@@ -13,6 +13,7 @@ from ringsum import _core
 from ringsum.core.errors import BadInput, Error
 from ringsum.core.handle import Handle, is_failure
 from ringsum.core.outputs import Outputs
+from ringsum.core.owed import Owed
 from ringsum.core.pending import Pending, as_note
 from ringsum.core.record import Scribe
 from ringsum.core.reporting import report_closed, report_failure, report_open
@@ -67,10 +68,11 @@ class Ring:
         self.run_id = core.run()
         """The same on every worker of this run, and unlike that of any other run of the job."""
         self._has_state, self._state = settings.shares_model, state
-        self._schedule = settings.schedule
+        self._schedule, self._feeds_optimizer = settings.schedule, False
         self._handle = Handle(core, settings, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
+        self._owed = Owed(self._tensors, self.tensor_bits)
         report_open(settings.job, id(self))
 
     def allreduce(self, gradients: Mapping[str, Array], *, note: bytes | None = None) -> Step:
@@ -99,6 +101,8 @@ class Ring:
 
         A step that was begun and not finished is taken back.
         """
+        if self._feeds_optimizer and self._rounds.unseen.is_flush_due(self.next_step):
+            self.request_owed_round()
         return Pending(self._rounds)
 
     def all_gather(
@@ -117,10 +121,66 @@ class Ring:
         One member's request is enough. It is agreed in the step before, so ask before that one's
         `finish`. A later request, or one that names no step, gets the earliest possible: between
         two steps that is `next_step + 1`. Step 0 is never a flush. See `Step.flushed`.
+        Under `ringsum.torch` the step is a usual one, and an owed round follows it.
         """
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
-        self._core.request_flush(step)
+        if self._feeds_optimizer:
+            self._rounds.unseen.flush_after(max(step or 0, self.next_step + 1))
+        else:
+            self._core.request_flush(step)
+
+    def feed_optimizer(self) -> None:
+        """For `ringsum.torch`: from now on no flush delivers residuals, not even a leaver's."""
+        self._feeds_optimizer = True
+        self._core.leave_by_owed_round()
+
+    def request_owed_round(self) -> None:
+        """For `ringsum.torch`: has an owed round follow the next round. One request is enough.
+
+        That round takes no gradient. It adds up the residuals, and `state_dict` then holds the sum.
+        """
+        if self._owed.compressed:
+            self._core.request_owed_round()
+
+    @property
+    def is_owed_round_next(self) -> bool:
+        """It is the same on every worker that has been given the same rounds."""
+        return self._core.is_owed_round_next()
+
+    def make_owed_round(self, *, asks: bool = False) -> bool:
+        """In lockstep, all make the owed round that has been agreed, and say whether there was one.
+
+        If all give `asks`, they first agree on one, unless `state_dict` is exact already.
+        """
+        is_wanted = asks and bool(self._owed.compressed) and not self.state_dict()["exact"]
+        if is_wanted:
+            self.request_owed_round()
+        if is_made := is_wanted or self.is_owed_round_next:
+            self.prepare_plain_step()
+            self._rounds.unseen.make()
+        return is_made
+
+    def request_plain_step(self) -> None:
+        """In lockstep: has the step after next travel as float32. One request is enough."""
+        self._rounds.unseen.request_plain(self.next_step + 1, self._core.next_step() + 1)
+
+    @property
+    def is_plain_step_next(self) -> bool:
+        return self._core.is_flush_next() and not self.is_owed_round_next
+
+    def prepare_plain_step(self, *, asks: bool = False) -> None:
+        """All call it before each step. A plain one would deliver the residuals, so they go, aloud.
+
+        If all give `asks`, they first agree that the next step is plain.
+        """
+        if asks and not self.is_plain_step_next:
+            self._rounds.unseen.request_plain(self.next_step, self._core.next_step() + 1)
+            self._rounds.unseen.make()
+        if self.is_plain_step_next:
+            state = self.state_dict()
+            if not state["exact"] or any(each.any() for each in state.get("owed", {}).values()):
+                self.discard(self.next_step - 1)
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
         """Says that the model has made so many steps, as after a resume. Call it between steps.
@@ -184,7 +244,9 @@ class Ring:
                 f"{self.next_step}. Discard a step straight after it, before the next one begins"
             )
         with self._handle.call():
+            number += self._rounds.unseen.steps
             self._core.discard(number, [self._tensors.index[name] for name in names])
+            self._owed.note_discard(self.next_step, names)
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
@@ -231,7 +293,8 @@ class Ring:
     def next_step(self) -> int:
         """The number of the next step that this worker will be given."""
         unclaimed = self._handle.unclaimed_step
-        return self._core.next_step() if unclaimed is None else unclaimed.number
+        step = self._core.next_step() if unclaimed is None else unclaimed.number
+        return step - self._rounds.unseen.steps
 
     @property
     def model_step(self) -> int:
@@ -291,7 +354,8 @@ class Ring:
         """What a checkpoint needs of the ring. It is small, and the same on every worker.
 
         It holds no residual. It is `exact` if they were all zero, as they are straight after a
-        flush with nobody evicted. Resuming from any other writes them off aloud.
+        flush with nobody evicted. Resuming from any other writes them off aloud. Under
+        `ringsum.torch` a flush keeps their sum, which is then here as `owed`, by tensor.
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
@@ -303,8 +367,9 @@ class Ring:
                 "overwritten and must not be saved; call catch_up() first, or restart it"
             )
         self._rounds.check_nothing_unclaimed()
-        codec, exact = self._core.checkpoint()
-        return {"step": self.next_step, "codec": codec, "exact": exact}
+        (codec, exact, owed), step = self._core.checkpoint(), self.next_step
+        state = {"step": step, "codec": codec, "exact": exact}
+        return state if owed is None else state | {"owed": self._owed.by_name(owed, step)}
 
     def _checkpoint_lens(self) -> list[int]:
         return self._core.checkpoint_lens()
@@ -320,12 +385,13 @@ class Ring:
         """
         if not isinstance(state, Mapping) or not {"codec", "exact"} <= state.keys():
             raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
-        rounds = self._rounds
+        owed, is_whole = self._owed.by_number(state.get("owed") or {})
+        rounds, is_exact = self._rounds, bool(state["exact"]) and is_whole
         is_first_load = rounds.copies.is_watching and rounds.may_be_resuming
         if self.joined_late and (self.last_outcome is None or is_first_load):
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
             with self._handle.call():
-                self._core.note_ignored_load(bool(state["exact"]))
+                self._core.note_ignored_load(is_exact)
                 rounds.copies.undo_load()
             rounds.may_be_resuming = False  # Last, for a call that is repeated.
             return
@@ -334,24 +400,26 @@ class Ring:
         is_of_now = state.get("step", self.next_step) == self.next_step
         with self._handle.call():
             rounds.replays.note_load(is_unproven=is_of_now and self._state is not None)
-            self._core.restore(state["codec"], bool(state["exact"]))
+            self._core.restore(state["codec"], is_exact, owed)
+            self._owed.note_load()
         rounds.copies.trust()
         rounds.may_be_resuming = False
 
-    def leave(self, timeout: float = 60.0) -> bool:
+    def leave(self, timeout: float = 60.0, *, stay: float | None = None) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
 
         The flush is the step after next, and this worker is given neither step, so save anything
         first. If no flush comes within `timeout` seconds, the residual is written off aloud.
         While the others would be fewer than `min_workers`, or are all evicted, it stays with no
-        gradient, for up to half of `timeout`.
+        gradient, for up to `stay` seconds, or else half of `timeout`.
         Returns True if its residual was delivered and the job can go on.
         """
         timeout = float(timeout)  # A bad one must close nothing.
+        stay = timeout / 2 if stay is None else float(stay)
         with self._handle.call():
             self._handle.seat = None
             report_closed(id(self))
-            return self._core.leave(timeout)
+            return self._core.leave(timeout, stay)
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.

@@ -54,6 +54,7 @@ class Recipe:
     micro_batches: int
     carry: bool
     save_every: int | None
+    exact_saves: bool
     loss_scale: float | None
     max_dropped: int
     max_added: int
@@ -92,4 +93,4 @@ def _digest(catalogue: Catalogue) -> str:
     """A few floats, roughly, tell one rank's part of an evaluation's data from another's."""
     contents = catalogue.data.sources[0].contents
     floats = [f"{each:.1e}" for each in contents.first_floats] if contents else []
-    return digest_of([catalogue.fingerprint(), floats])
+    return digest_of([catalogue.fingerprint(), catalogue.data.sources[0].ids, floats])

@@ -25,6 +25,7 @@ use self::folder::{check_room, shared_memory};
 use self::pieces::Piece;
 pub use self::roster::Roster;
 use self::slot::{Home, Slot, UNWRITTEN};
+use crate::backend::heir::Inheritance;
 use crate::backend::owed::Share;
 use crate::config::Config;
 use crate::floats::Floats;
@@ -61,6 +62,8 @@ pub struct Residual {
     /// Of the owed sum, which the attempt under way adds to what it reads.
     pub share: Option<Share>,
     log: Log,
+    /// Of the attempt under way.
+    pub inheritance: Option<Inheritance>,
 }
 
 impl Residual {
@@ -120,7 +123,8 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual = Self { slots, current: None, epoch: 0, roster, share: None, log };
+        let mut residual =
+            Self { slots, current: None, epoch: 0, roster, log, share: None, inheritance: None };
         residual.recall(codec);
         Ok(residual)
     }
@@ -222,6 +226,11 @@ impl Residual {
         self.stamp().filter(|stamp| is_live(stamp.version)).map(|_| &self.slots[1 - self.spare()])
     }
 
+    /// That slot, if the attempt under way reads it just as it is.
+    fn unchanged(&self) -> Option<&Slot> {
+        self.live(self.epoch).filter(|_| self.inheritance.is_none() && self.share.is_none())
+    }
+
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
     pub fn norm(&self) -> Option<f64> {
         self.live(0).map_or(Some(0.0), Slot::norm)
@@ -255,22 +264,29 @@ impl Residual {
         }
     }
 
-    /// What an attempt feeds back for these values: zeros, if they have changed since they were
-    /// staged. If the attempt commits, [`Residual::loss`] then says so.
-    pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
-        let mut accounts = self.intact_accounts(codec, range.clone());
-        self.share.iter().for_each(|share| share.add_to(&mut accounts, range.clone()));
-        accounts
-    }
-
-    fn intact_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
+    /// Whether these values are as they were staged.
+    pub fn is_intact(&self, codec: &Codec, range: Range<usize>) -> bool {
         let is_intact = |piece: &Piece| {
             let (residual, recent) = self.part_of(piece, piece.values.clone());
             codec.checksum_of(piece.blocks.clone(), residual, recent) == piece.checksum
         };
         let are_intact =
             |slot: &Slot| slot.pieces().overlapping(range.clone()).iter().all(is_intact);
-        if self.live(self.epoch).is_none_or(are_intact) {
+        self.live(self.epoch).is_none_or(are_intact)
+    }
+
+    /// What an attempt feeds back for these values.
+    pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
+        let mut accounts = self.intact_accounts(codec, range.clone());
+        self.inheritance.iter().for_each(|it| it.apply(accounts.residual.to_mut(), range.clone()));
+        self.share.iter().for_each(|share| share.add_to(&mut accounts, range.clone()));
+        accounts
+    }
+
+    /// Zeros, if they have changed since they were staged. If the attempt commits,
+    /// [`Residual::loss`] then says so.
+    fn intact_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
+        if self.is_intact(codec, range.clone()) {
             let recent = self.account(range.clone(), |(_, recent)| recent);
             return Accounts { residual: self.values(range), recent };
         }
@@ -284,7 +300,7 @@ impl Residual {
 
     /// A chunk's accounts, unread, and the checksum that they must have, if it was staged as one.
     pub fn unchecked_accounts(&self, chunk: Range<usize>) -> Option<(&[f32], &[u16], u64)> {
-        let pieces = self.live(self.epoch).filter(|_| self.share.is_none())?.pieces();
+        let pieces = self.unchanged()?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         let (residual, recent) = self.part_of(piece, chunk);
         Some((residual, recent, piece.checksum))
@@ -338,7 +354,7 @@ impl Residual {
     /// Makes a chunk part of the next version where it lies, unread, and returns its checksum and
     /// energy. That works only if it was staged as just this chunk.
     pub fn leave_in_place(&self, chunk: Range<usize>) -> Option<(u64, f64)> {
-        let pieces = self.live(self.epoch).filter(|_| self.share.is_none())?.pieces();
+        let pieces = self.unchanged()?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         let staged = Piece { is_borrowed: !piece.is_borrowed, ..piece.clone() };
         self.slots[self.spare()].note_staged(staged);
@@ -383,7 +399,7 @@ impl Residual {
     pub fn commit(&mut self) {
         let staged = self.spare();
         self.slots[staged].mark_committed();
-        self.current = Some(staged);
+        (self.current, self.inheritance) = (Some(staged), None);
     }
 
     pub fn remove_files(&self) {

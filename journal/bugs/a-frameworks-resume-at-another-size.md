@@ -1,5 +1,7 @@
 # A framework's resume inside an epoch, on another number of workers, repeats and misses samples
 
+**Now.** Stock Trainer does this too. By [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md), ringsum goes on at a plain shuffle's sample, or refuses.
+
 **Partly fixed.** A reading of the guide found it.
 
 **How it shows.** The rest of that epoch has some samples again and lacks others. It warns.

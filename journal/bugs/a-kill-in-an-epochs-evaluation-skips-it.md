@@ -1,5 +1,7 @@
 # A kill in an epoch's evaluation skips it
 
+**Now.** A limit that stock DDP has too, which `tests/integrations/test_stock_limits.py` shows. The repair below went with [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md).
+
 **Partly fixed.** A comparison with an unbroken run on stock DDP found it.
 
 **How it shows.** Trainer or Lightning saves by steps, and one save falls on an epoch's last step. After a kill before the next save, that epoch's evaluation and its end are not run again. Stock DDP does the same after that kill.

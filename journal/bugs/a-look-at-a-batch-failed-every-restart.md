@@ -1,5 +1,7 @@
 # Under Accelerate, a look at a batch spoils a resume from an epoch's last step
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): an epoch's first pass is the one that trains.
+
 **Partly fixed.** A tester's sweep of Accelerate scripts found it.
 
 **How it showed.** `next(iter(loader))` at the top of each of `loader.epochs(n)` raised `StopIteration` in every restart. After a look by `for` and `break`, the resume trained that epoch again: 60 steps in place of 40.

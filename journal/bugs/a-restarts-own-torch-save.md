@@ -1,5 +1,7 @@
 # Open: a restarted script's own `torch.save` replaces a later step
 
+**Now.** A limit that stock DDP has too, which `tests/integrations/test_stock_limits.py` shows.
+
 **Found by.** An earlier round's list of known bugs, shown again by a script.
 
 **How it showed.** A script with no code to resume calls `torch.save` on one name. All restart at step 45, and step 10 replaces step 40, as under torchrun.

@@ -1,5 +1,7 @@
 # Lightning's resumed epoch did not step a plateau scheduler
 
+**Now.** Stock Lightning does this too. The repair below went with [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md).
+
 **Partly fixed.** A reading of Lightning's loop found it.
 
 **How it showed.** After a resume inside an epoch, the rate fell an epoch later than in an unbroken run.

@@ -1,5 +1,7 @@
 # A scaler missed an overflow
 
+**Now.** Ended by [the rule for a step's batches](../a-steps-real-batches.md): an update whose passes span another optimizer's step is refused.
+
 **Found by.** Reading the code, and then a test of each case.
 
 **How it showed.** With several summed passes, an early overflow in a parameter of no optimizer left a step of only the later passes. Under the hook, with bucket views on a device, `nan_to_num` gave an update from zeros.

@@ -1,5 +1,7 @@
 # The hazards that a script's own loop shares with DDP
 
+**Now.** A limit that stock DDP has too, which `tests/integrations/test_stock_limits.py` shows.
+
 **Found by.** Comparisons with stock DDP, in `tests/differential/test_careless_scripts.py`.
 
 That DDP does the same excuses only what is wholly the script's doing: ringsum is not called, or does exactly what it was asked, and a right script could ask the same.

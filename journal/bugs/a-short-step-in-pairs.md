@@ -1,5 +1,7 @@
 # A short step miscounted its batches if a pass took several
 
+**Now.** Ended by [the rule for a step's batches](../a-steps-real-batches.md): no repeat fills a step.
+
 **Found by.** An independent attempt to break the latest fixes, and then a sweep of loops: 2 to 6 batches a step in 12 groupings, read lazily, one ahead or all at once, in a run's first step or a later one, with Ctrl-C in each pass.
 
 **How it showed.** A real batch was lost, counted twice, or had too little weight beside other workers'. 328 loops of the sweep were wrong in silence, 36 of them with a pass for each batch and Ctrl-C in a run's first step.

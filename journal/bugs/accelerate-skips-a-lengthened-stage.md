@@ -1,5 +1,7 @@
 # Accelerate skips a last stage that is lengthened to the first one's epochs
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): stages have names.
+
 **Open.** An attempt to break the frameworks' fixes found it.
 
 **How it showed.** A script leaves out its finished stage of 3 epochs by itself, and its second is raised from 2 to 3. Nothing is trained.

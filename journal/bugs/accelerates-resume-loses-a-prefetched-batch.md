@@ -1,5 +1,7 @@
 # Accelerate's resume loses the batch that a script's prefetcher holds
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): the first save is refused without `held=`.
+
 **Open.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
 
 **How it shows.** The resumed epoch has 44 samples of 48, in silence.

@@ -1,5 +1,7 @@
 # Accelerate's resume gave a second stage's place to the first
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): stages have names.
+
 **Partly fixed.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
 
 **How it showed.** A script had two loops over one loader's `epochs()`. After a kill in the second, it made 84 steps for 60.

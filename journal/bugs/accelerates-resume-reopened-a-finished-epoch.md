@@ -1,5 +1,7 @@
 # Accelerate's resume reopened a finished epoch
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): the script calls `end_epoch()`, or is refused.
+
 **Partly fixed.** A count of each epoch's samples after a kill found it.
 
 **How it showed.** A script that ends each epoch by `break` had epochs of 8, 4 and 4 steps.

@@ -1,5 +1,7 @@
 # Accelerate's resume restarts a second loader that is zipped with the first
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): the first save is refused.
+
 **Open.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
 
 **How it shows.** The resumed epoch has 82 distinct samples of 96, as under DDP.

@@ -1,5 +1,7 @@
 # The schedule of a job from 0.1.0 overran after the upgrade
 
+**Now.** Ended: such a state is now refused in a warm-up too.
+
 **Found by.** A resume of a checkpoint that the real 0.1.0 had saved after a freeze.
 
 **How it showed.** The freeze had added 10 steps. In those, a cosine climbed from 0 to 12% of its peak, with exit 0.

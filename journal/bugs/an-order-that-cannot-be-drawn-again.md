@@ -1,5 +1,7 @@
 # An order that cannot be drawn again repeats samples after a resume
 
+**Now.** Stock Trainer does this too. By [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md), ringsum refuses such an order.
+
 **Partly fixed.** A count of each epoch's samples after a kill found it.
 
 **How it shows.** A sampler shuffles by a generator of its module, or shuffles one list in place in each pass. The rest of a resumed epoch repeats some samples and lacks others, as under DDP. It now warns.

@@ -1,5 +1,7 @@
 # An owed evaluation fails every restart if its hooks need the epoch's steps
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): no evaluation is owed.
+
 **Partly fixed.** An independent attempt to break [the fix that caused it](a-kill-in-an-epochs-evaluation-skips-it.md) found it.
 
 **How it shows.** A hook for evaluations reads what the epoch's start or its steps have set, such as a clock or a list of losses. Each resume from a checkpoint by steps at an epoch's last raises in that hook.

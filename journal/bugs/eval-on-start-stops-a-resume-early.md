@@ -1,5 +1,7 @@
 # With `eval_on_start`, Trainer's resume may stop early
 
+**Now.** A limit that stock DDP has too, which `tests/integrations/test_stock_limits.py` shows.
+
 **Partly fixed.** An independent attempt to break [a fix](a-kill-in-an-epochs-evaluation-skips-it.md) found it.
 
 **How it shows.** A resume evaluates a step for the second time. `EarlyStoppingCallback` counts the equal score against its patience, so a run of 8 steps ended after 5, with exit code 0.

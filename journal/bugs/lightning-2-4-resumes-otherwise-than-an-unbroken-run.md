@@ -1,5 +1,7 @@
 # Lightning 2.4 resumed otherwise than an unbroken run
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): ringsum refuses to keep a place inside an epoch on that release.
+
 **Partly fixed.** The sweep of signals found it, on the oldest releases.
 
 **How it showed.** After a resume, the batches were those of an unbroken run, but later scores were not.

@@ -1,5 +1,7 @@
 # Lightning overrode the script's `set_epoch`
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): ringsum calls `set_epoch` only with `tell_epoch=True`.
+
 **Partly fixed.** A review of the frameworks' fixes, with runs of real jobs, found it.
 
 **How it showed.** A script gave its stream `current_epoch // 2`, and trained on other data than under DDP.

@@ -1,5 +1,7 @@
 # Lightning's resume did not repeat the script's `set_epoch`
 
+**Now.** Stock Lightning does this too. By [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md), such a resume is refused.
+
 **Partly fixed.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
 
 **How it showed.** A sampler made its batches in `set_epoch`, which the script called in `on_train_epoch_start`. The resumed epoch had 35 distinct samples of 48, with a warning.

@@ -1,5 +1,7 @@
 # Lightning's time limit dropped the rest of an epoch
 
+**Now.** A limit that stock DDP has too, which `tests/integrations/test_stock_limits.py` shows. The repair below went with [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md).
+
 **Partly fixed.** A comparison of killed runs with unbroken ones, and with stock DDP, found it.
 
 **How it showed.** After a stop by `max_time` and a resume, that epoch had 16 samples of 48, as under DDP.

@@ -1,5 +1,7 @@
 # A rank's own batches missed samples after a resume on other workers
 
+**Now.** Ended by [the rule for a framework's resume](../the-frameworks-resume-is-its-own.md): such a resume is refused.
+
 **Found by.** The check of the promises on training.
 
 **How it showed.** With lhotse's `DynamicBucketingSampler`, 11 of 12 resumes missed some of 150 cuts, and the worst 36. The loader warned.

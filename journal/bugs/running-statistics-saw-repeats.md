@@ -1,5 +1,7 @@
 # With one pass over a short step, running statistics saw its repeats
 
+**Now.** Ended by [the rule for a step's batches](../a-steps-real-batches.md): no repeat fills a step.
+
 **Found by.** A comparison with a pass for each batch.
 
 **How it showed.** BatchNorm's count and mean were 6 and 9.6, for 4 and 5.52.

@@ -43,7 +43,7 @@ fn damage_in_any_kind_of_tile_fails_the_check() {
         };
         assert!(passes(&intact, &recent));
         let places = (0..layout.tensors().len()).flat_map(|tensor| layout.tensor_values(tensor));
-        for place in places.step_by(61) {
+        for place in places.step_by(13) {
             let flipped = f32::from_bits(intact[place].to_bits() ^ 1 << (place % 32));
             for value in [flipped, f32::NAN, f32::INFINITY, f32::MAX] {
                 let mut damaged = intact.clone();
@@ -51,7 +51,7 @@ fn damage_in_any_kind_of_tile_fails_the_check() {
                 assert!(!passes(&damaged, &recent), "{value} at {place}");
             }
         }
-        for place in layout.tensor_values(11).step_by(61) {
+        for place in layout.tensor_values(11).step_by(13) {
             for value in [recent[place] ^ 1 << (place % 16), u16::MAX] {
                 let mut damaged = recent.clone();
                 damaged[place] = value;

@@ -2,11 +2,14 @@
 
 use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
-/// A ring that is well past its early steps.
-fn settled(tree: Tree, bits: u8) -> Ring {
-    let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
-    (0..300).for_each(|_| _ = ring.gaussian_step(1.0));
-    ring
+/// A ring in each steady state: one that stays as in a job's first 100 steps, and one that is past
+/// them. The first repays at half the pace, and takes longer to settle.
+fn settled(tree: Tree, bits: u8) -> [Ring; 2] {
+    [(&[("early_steps", "1000000")][..], 1000), (&[], 300)].map(|(tuning, steps)| {
+        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, tuning));
+        (0..steps).for_each(|_| _ = ring.gaussian_step(1.0));
+        ring
+    })
 }
 
 fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
@@ -18,13 +21,20 @@ fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
 #[test]
 fn residuals_stop_growing_at_every_width() {
     for (tree, bits) in rings_at_every_width() {
-        let mut ring = settled(tree.clone(), bits);
-        let mut mean = || {
-            (0..300).map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1).sum::<f64>()
-                / 300.0
-        };
-        let (early, late) = (mean(), mean());
-        assert!(late < 1.3 * early, "{early} grew to {late}: {} at {bits} bits", tree.workers());
+        for mut ring in settled(tree.clone(), bits) {
+            // At 8 bits, one value beyond the outermost level can double a peak.
+            let mut level = || {
+                let energies =
+                    (0..300).map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1);
+                if bits == 8 { energies.sum::<f64>() / 300.0 } else { energies.fold(0.0, f64::max) }
+            };
+            let (early, late) = (level(), level());
+            assert!(
+                late < 1.3 * early,
+                "{early} grew to {late}: {} at {bits} bits",
+                tree.workers()
+            );
+        }
     }
 }
 
@@ -33,19 +43,21 @@ fn residuals_drain_to_a_hundredth_in_60_steps_of_zeros() {
     for (tree, bits) in
         rings_at_every_width().chain([(Tree::flat(64, 1), 1), (Tree::flat(256, 2), 2)])
     {
-        let mut ring = settled(tree.clone(), bits);
-        let before = ring.residual_energy();
-        (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
-        let left = (ring.residual_energy() / before).sqrt();
-        assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
+        for mut ring in settled(tree.clone(), bits) {
+            let before = ring.residual_energy();
+            (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
+            let left = (ring.residual_energy() / before).sqrt();
+            assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
+        }
     }
 }
 
 #[test]
 fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
-    let mut ring = settled(Tree::flat(4, 2), 2);
-    (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
-    assert_eq!(ring.residual_energy(), 0.0);
+    for mut ring in settled(Tree::flat(4, 2), 2) {
+        (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
+        assert_eq!(ring.residual_energy(), 0.0);
+    }
 }
 
 #[test]
@@ -95,8 +107,9 @@ fn an_uncompressed_job_delivers_a_residual_that_it_was_handed() {
 
 #[test]
 fn a_gradient_that_never_changes_is_not_hoarded() {
-    let mut ring = settled(Tree::flat(4, 2), 2);
-    let gradients = ring.gradients(|_, _| 1.0);
-    (0..200).for_each(|_| _ = ring.step(&gradients));
-    assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
+    for mut ring in settled(Tree::flat(4, 2), 2) {
+        let gradients = ring.gradients(|_, _| 1.0);
+        (0..200).for_each(|_| _ = ring.step(&gradients));
+        assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
+    }
 }

@@ -1,6 +1,6 @@
 # Under `join`, the return from one tiny step travels as float32 for 16
 
-**Fixed for dips that are over 16 steps apart.** A fix caused it.
+**Fixed by [two accounts](../two-accounts.md): no step's bytes depend on its size.** A fix caused it.
 
 **Found by.** An independent attempt to break the codec's fixes.
 

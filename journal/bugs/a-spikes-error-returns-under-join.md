@@ -1,6 +1,6 @@
 # Under `join`, a spike's error spoils a later step
 
-**Fixed for a large rise of up to 16 steps. Open for a longer one, and for a spike in a tensor's first step.** It was a known limit, which a check on real processes showed at a7a2fd91.
+**Fixed by [two accounts](../two-accounts.md): no step takes more than its own size allows. Only a flush that the caller asks for delivers a spike's error.** It was a known limit, which a check on real processes showed at a7a2fd91.
 
 **How it showed.** After a spike of 1e6 in a tensor's first step, or for five steps, a later step's error was 7e5 times its sum. After one of 100 times, a restarted worker brought a second such step.
 

@@ -1,6 +1,6 @@
 # Bursts of a few large steps spoil the steps between them
 
-**Fixed, for bursts of up to 16 steps.** An attempt to break [widening](../widening.md) found it.
+**Fixed by [two accounts](../two-accounts.md), for bursts of any length.** An attempt to break [widening](../widening.md) found it.
 
 **How it showed.** With 6 of every 16 steps 1,000 times larger, under `stale_above=16`, a small step's error had up to 375 times its energy. At a7a2fd91 that was 3.7, though most other patterns were worse there.
 Under `join`, some patterns gave 3e5.

@@ -1,6 +1,6 @@
 # Tasks that take long turns are not widened
 
-**Fixed, but for a job's first swings.** An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
+**Fixed by [two accounts](../two-accounts.md), from a job's first step on. Widening is gone.** An independent attempt to break [widening](../widening.md) found it. a7a2fd91 has it too.
 
 **How it showed.** Two tasks, 16-fold apart and clipped, took turns of 25 steps. The smaller ended 1.2 to 1.7% above float32's loss. Length buckets that were sorted in pools of 60 steps lost 0.8 to 1.4%.
 

@@ -1,6 +1,6 @@
 # Residuals are written off
 
-**Fixed for a lone large spike of up to 16 steps. Otherwise open.** A reading of 0.2.0's documents against the promise of conservation found it.
+**Partly fixed, by [the owed sum](../the-owed-sum.md). Under PyTorch, any large spike's [debt is written off](../stale-debts.md), also a short one's.** A reading of 0.2.0's documents against the promise of conservation found it.
 
 **How it shows.** A residual is dropped, logged and listed in `write_offs` in three kinds of case.
 

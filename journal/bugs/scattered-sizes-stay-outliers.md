@@ -1,6 +1,6 @@
 # Steps of widely scattered sizes often travel as float32
 
-**Open.** A fix made it worse.
+**The bytes are fixed by [two accounts](../two-accounts.md). Under PyTorch such steps still have [debts written off](../stale-debts.md).** A fix made it worse.
 
 **Found by.** An independent attempt to break the codec's fixes, which trained small models with each version.
 

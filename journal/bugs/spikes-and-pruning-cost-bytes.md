@@ -1,6 +1,6 @@
 # Spikes and random pruning cost bytes
 
-**Open for pruning. A spike's bytes cannot be saved.** A reading of 0.2.0's documents found it.
+**Fixed by [two accounts](../two-accounts.md): a spike costs no bytes, and pruning little more than its mask.** A reading of 0.2.0's documents found it.
 
 **How it shows.** A step of a large spike sends 18 times the usual bytes. With 30% of the values pruned at random, every step sends 1.6 times.
 

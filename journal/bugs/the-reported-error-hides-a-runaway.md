@@ -1,6 +1,6 @@
 # The reported error hides a runaway
 
-**Fixed.** An independent comparison with float32, on real processes, found it at a7a2fd91.
+**Fixed. Since [two accounts](../two-accounts.md), members' errors are independent, so it is also true where gradients cancel.** An independent comparison with float32, on real processes, found it at a7a2fd91.
 
 **How it showed.** `report.error` read 1.6 when the error had 595 times the true sum's energy. Nothing acted on it either.
 

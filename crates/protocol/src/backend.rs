@@ -57,10 +57,10 @@ pub trait Backend: Keeper + Heir {
     /// Every chunk is decoded. The summary is of this member's values alone.
     fn measure(&self, step: u64) -> (Self::Sums, Summary);
     /// Swaps the staged residual in, and moves the codec on. Unless the `sums` were delivered, they
-    /// must keep the `result`. `is_partial`: some member added no gradient.
-    fn commit(&mut self, at: Position, sums: &mut Self::Sums, result: &[Frame], is_partial: bool);
+    /// must keep the `result`.
+    fn commit(&mut self, at: Position, sums: &mut Self::Sums, result: &[Frame]);
     /// Delivers the result of a step that was committed without us, and moves the codec on.
-    fn replay(&mut self, at: Position, result: &[Frame], is_partial: bool) -> Self::Sums;
+    fn replay(&mut self, at: Position, result: &[Frame]) -> Self::Sums;
 
     /// Whether the step at this position leaves every member's residual zero.
     fn is_flush(&self, at: Position) -> bool;

@@ -338,16 +338,16 @@ impl Backend for Toy {
         (Sums::default(), Summary { residual_energy, ..Summary::default() })
     }
 
-    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
+    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame]) {
         self.change_file(ResidualFile::commit);
         self.adopt_staged();
-        *sums = self.replay(at, result, is_partial);
+        *sums = self.replay(at, result);
     }
 
-    fn replay(&mut self, at: Position, result: &[Frame], is_partial: bool) -> Sums {
+    fn replay(&mut self, at: Position, result: &[Frame]) -> Sums {
         let mut sum = self.tokens_in(result);
         sum.sort_unstable();
-        let start = mix(self.state ^ u64::from(is_partial));
+        let start = mix(self.state);
         self.state = sum.iter().fold(start, |hash, token| mix(hash ^ token.gradient()));
         self.owed = at.is_owed_round().then(|| Token::owe(&sum));
         Sums(sum.into(), self.owed.clone())

@@ -119,8 +119,7 @@ impl Replay {
             if backend.state_digest() != round.state_digest {
                 return Err(Unreplayable::OtherCodecState);
             }
-            let is_partial = !round.skipped.is_empty();
-            let sums = round.refusal.is_none().then(|| backend.replay(at, &result, is_partial));
+            let sums = round.refusal.is_none().then(|| backend.replay(at, &result));
             let notes = Notes(result[HELD_CHUNK].clone());
             Ok(Box::new(Outcome { at, round, notes, sums, summary: None, attempts: 0 }))
         }))

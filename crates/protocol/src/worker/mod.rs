@@ -508,7 +508,7 @@ impl<B: Backend> Worker<B> {
         }
         let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
         if is_step {
-            self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
+            self.backend.write().commit(at, &mut sums, &results);
             // Their own word may be lost with their machines.
             let droppers = BTreeSet::from_iter(results.iter().flat_map(Frame::droppers));
             for worker in

@@ -489,7 +489,7 @@ impl Backend for Workspace {
         (sums, summary)
     }
 
-    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], _: bool) {
+    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame]) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
         if !self.codec.layout().is_usual() {
@@ -508,7 +508,7 @@ impl Backend for Workspace {
         failpoint::reach("committed", at.step);
     }
 
-    fn replay(&mut self, at: Position, frames: &[Frame], _: bool) -> Sums {
+    fn replay(&mut self, at: Position, frames: &[Frame]) -> Sums {
         let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
         begin(&mut self.codec, at.is_flush());
         self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));

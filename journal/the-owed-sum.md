@@ -39,3 +39,52 @@ It also serves a leaver. After the round its residual is zero, so it goes, and t
 
 An evicted worker keeps its own residual, which is not in the sum. Such a checkpoint has the owed sum and is not `exact`, so a
 resume writes the rest off aloud.
+
+## Options that were dropped
+
+- **Add the owed sum to the next update.** That was the first rule, and it is the old fault again: that update may be a short one.
+- **Give it to each chunk's owner, or to one neighbour.** In a prototype, residuals then grew 8 to 16 times over 8,000 steps with a move
+  every 20 to 50. Equal shares stayed flat.
+- **Send it in a copy's manifest**, beside the codec's state. A manifest travels whole, and may have 1 GiB. So the sum follows the
+  model's own bytes, and a newcomer fetches it in slices like the rest.
+- **Give it a key of its own in `ringsum_state`.** `torch.distributed.checkpoint` loads only the keys that a fresh state has, so it
+  would have dropped the sum in silence. It rides in `codec`, in a tuple, which that library takes as one value.
+
+## The wrappers
+
+A wrapper's ring makes the round at the end of `backward()`, or in `flush()`. It hides the round, so that `ring.next_step` and a
+script's own count still agree, and `request_flush(n)` means the same step as before. The frameworks flush at the save itself, which
+removed all their code for foreseeing one.
+
+A script that keeps clearing unapplied gradients still gets steps in float32, which are flushes. The first would deliver the
+residuals, so they are written off before it. A first try agreed on that step by an extra round, which all workers had to make. It hung
+after Ctrl-C, when only one worker had seen a discard. The request now rides in the roll, as before.
+
+## What it gains
+
+The model that a pause took from a loss of 0.38 to 9.75 now goes from 0.39 to 0.43, against 0.42 for a pause in a full step.
+That was measured with the new codec too, so it does not part the two changes.
+
+With the old codec the round was not enough by itself. That codec knew the weight of the steps that had left the residuals, and forgot
+it in a flush. A short step straight after a resume then had over 1.5 times its usual norm. The new codec needs no such memory.
+
+## Periodic saves
+
+They were to hold the owed sum by default, if that cost the reference job under 0.5% at a save every 1,000 steps.
+
+A `Job` of 8 workers was run at a thousandth of that job's size and rate: 1.2e6 values, 10 Mbit/s, 1.5 s of compute, on a busy machine.
+
+| | a step | a step with a save, three times |
+|---|--:|--:|
+| `exact_saves=False` | 1.9 to 2.1 s | 2.0, 2.0, 2.0 s |
+| `exact_saves=True` | 1.9 to 2.1 s | 11.9, 10.4, 10.9 s |
+
+That is 0.42 to 0.50%. With 256 workers a sum sends 14% more, which makes it 0.48 to 0.57%, and more once a step is nearer to its
+compute. The wire alone needs 7.7 s there, which is 0.5% of 1,000 steps of 1.53 s. The checkpoint is also a third larger under AdamW.
+So it is off by default.
+
+## Limits
+
+- A `Job`'s pause makes its round only once its first save is confirmed. The two could overlap.
+- Each process of a replica hashes the whole owed sum in a save, and holds a whole one during a load.
+- The fault lab balances owed sums through kills, pauses and leaves, but not through loads. The simulator covers those.

@@ -109,20 +109,13 @@ def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> N
     assert stayer.allreduce(gradient(SHAPES, 2)).members == ("w0",)
 
 
-@is_open("steps-with-no-member-run-away")
-def test_abstainers_make_no_step_while_the_only_gradient_is_late(job: Job) -> None:
-    _, *abstainers = rings = job.found(3, straggler_wait=0.3)
-    job.step(rings)
-    steps = [job.start(ring.begin().finish) for ring in abstainers]
-    assert not futures.wait(steps, timeout=60).done
-
-
-def test_abstainers_go_on_without_the_only_gradient_for_three_steps_at_most(job: Job) -> None:
+@pytest.mark.parametrize("was_skipped", [False, True])
+def test_abstainers_make_no_step_while_the_only_gradient_is_late(job: Job, was_skipped: bool):
     late, *abstainers = rings = job.found(3, straggler_wait=0.3, min_workers=2)
     job.step(rings)
-    for _ in range(3):
-        job.each(abstainers, lambda ring: ring.begin().finish())
-    for number in (4, 5):
+    if was_skipped:  # It then sits the next step out unasked.
+        job.each(abstainers, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
+    for number in (1 + was_skipped, 2 + was_skipped):
         steps = [job.start(ring.begin().finish) for ring in abstainers]
         assert not futures.wait(steps, timeout=1.5).done
         list(late.catch_up())

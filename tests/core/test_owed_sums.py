@@ -118,12 +118,18 @@ def test_the_sum_outlives_a_refusal_and_a_member_that_dies_before_its_share(job:
 
 
 def test_a_late_member_is_in_the_sum_and_is_given_it_when_it_catches_up(job: Job) -> None:
-    *others, late = rings = trained(job, 4, straggler_wait=0.5, repeats_work=True)
-    before = held_by(rings)
-    state = owe(job, others)
-    assert state["exact"]
+    *others, late = rings = trained(job, 4, straggler_wait=0.5)
+    before, weight = held_by(rings), np.zeros(SHAPES["weight"], np.float32)
+
+    def step(ring: ringsum.Ring) -> None:
+        (pending := ring.begin()).add("weight", weight)
+        pending.finish()
+
+    others[0].request_owed_round()
+    job.each(others, step)
+    assert job.each(others, abstain)[0].is_owed and (state := others[0].state_dict())["exact"]
     assert_close(total([state["owed"]]), before)
-    job.each(others, abstain)
+    job.each(others, step)
     missed = late.catch_up()
     assert [next(missed).is_owed for _ in range(2)] == [False, True]
     assert bits_of(late.state_dict()["owed"]) == bits_of(state["owed"])

@@ -233,13 +233,11 @@ def test_a_small_ring_skips_a_hung_script_in_its_second_empty_step(job: Job) -> 
     assert job.each(others, abstain)[0].skipped == ("w0", "w1", hung.name)
 
 
-@is_open("steps-with-no-member-run-away")
-def test_a_hung_script_is_skipped_though_all_have_abstained_for_three_steps(job: Job) -> None:
+def test_a_hung_script_is_evicted_and_not_skipped_while_all_others_abstain(job: Job) -> None:
     *others, hung = rings = job.found(3, straggler_wait=1, step_timeout=3)
     job.step(rings)
-    for _ in range(3):
-        job.each(rings, lambda ring: ring.begin().finish())
-    assert hung.name in job.each(others, lambda ring: ring.begin().finish())[0].skipped
+    step = job.each(others, lambda ring: ring.begin().finish())[0]
+    assert step.skipped == ("w0", "w1") and hung.name not in others[0].members
 
 
 def test_a_ring_of_34_skips_by_default(job: Job) -> None:

@@ -19,6 +19,8 @@ pub struct Roll {
     pub asks_flush: bool,
     /// Some member wants the next round to be an [owed](crate::Owed) one.
     pub asks_owed: bool,
+    /// Some member's caller has a use for a round with no gradient.
+    pub(crate) may_be_empty: bool,
     /// Some member is not leaving.
     pub(crate) has_stayer: bool,
     /// The digests of the shared state that members encoded with, which covers the epoch.
@@ -31,6 +33,7 @@ impl Roll {
         self.abstained.merge(&other.abstained);
         self.asks_flush |= other.asks_flush;
         self.asks_owed |= other.asks_owed;
+        self.may_be_empty |= other.may_be_empty;
         self.has_stayer |= other.has_stayer;
         self.states.extend(&other.states);
     }

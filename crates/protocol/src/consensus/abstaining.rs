@@ -7,6 +7,7 @@ use super::{Consensus, Phase};
 use crate::commit_tree::{self, Summary};
 use crate::message::Body;
 use crate::reports::Progress;
+use crate::roll::Roll;
 use crate::set::MemberSet;
 use crate::skipping::{
     Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role, StragglerWait,
@@ -212,10 +213,11 @@ impl Consensus {
             if self.give_up_at().is_some_and(|at| at <= now) {
                 self.skipping.participation.give_up();
                 self.restart(self.generation().after_stalls(self.generation().stalls() + 1));
-            } else if self.is_in_the_way(now) || self.may_step_without_callers() {
+            } else if self.is_in_the_way(now) {
                 self.restart(self.generation().after_stalls(LAST_STALL));
             }
             let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
+            let may_be_empty = self.may_be_empty();
             let is_cheap = || {
                 waiting.setting != StragglerWait::Auto
                     || waiting.stakes.patience(1) <= waiting.stakes.noise()
@@ -224,7 +226,7 @@ impl Consensus {
             if attempt.is_some() {
                 participation.decide(&attendance.cutoff, now);
             }
-            attendance.hear_own(&participation.count(rank, round, is_cheap), now);
+            attendance.hear_own(&participation.count(rank, round, may_be_empty, is_cheap), now);
             if !attendance.announce(waiting, now) {
                 break;
             }
@@ -255,18 +257,24 @@ impl Consensus {
             && participation.stalled_at(self.waiting().duration(1, 0)).is_some_and(|at| at <= now)
     }
 
-    /// Whether we are leaving, and the others may abstain unasked. Between us we could commit steps
-    /// that no script has begun, so they must wait for a cutoff.
-    fn may_step_without_callers(&self) -> bool {
-        self.is_leaving()
-            && self.skipping.some_may_rest
-            && self.generation().stalls() < LAST_STALL
-            && self.progress == Progress::Partial
-            && self.attempt().is_some()
+    /// Whether this round has a use even if no member has a gradient.
+    pub(super) fn may_be_empty(&self) -> bool {
+        self.skipping.participation.needs_empty_rounds || self.position.is_owed_round()
     }
 
-    /// Starts the attempt over. Only a member that has yet to send all its part sets this off, so
-    /// nobody can have been ready, and there is nothing for a view change or the store to settle.
+    /// Starts the attempt over if its result is a step with no gradient that some member was late
+    /// for, and returns whether it did. All that get this result do so, in place of becoming ready.
+    pub fn restart_if_empty(&mut self, roll: &Roll) -> bool {
+        let is_empty = roll.abstained.len() == self.view.members.len() && !roll.may_be_empty;
+        let restarts = is_empty && roll.late.len() > 0 && self.generation().stalls() < LAST_STALL;
+        if restarts {
+            self.restart(self.generation().after_stalls(LAST_STALL));
+        }
+        restarts
+    }
+
+    /// Starts the attempt over. Unless it is empty, only a member that has yet to send all its part
+    /// sets this off. So nobody can have been ready, and there is nothing for a view change or the store to settle.
     pub(super) fn restart(&mut self, generation: Generation) {
         self.progress = Progress::Partial;
         self.skipping.participation.restart();

@@ -64,7 +64,7 @@ pub struct Count {
     /// Some member forbids skipping in this round.
     pub needs_all: bool,
     /// A caller that was given the last step has begun this one. No round is cut off before that,
-    /// since only such a caller can say that the last step was thrown away. One that keeps abstaining
+    /// since only such a caller can say that the last step was thrown away. One that has no gradient
     /// does not count.
     pub is_judged: bool,
     /// Some member has begun with a gradient.

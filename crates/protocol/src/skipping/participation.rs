@@ -11,7 +11,7 @@
 //! A ring's first round does not wait for a caller that is rounds behind, which would slow recovery.
 //!
 //! Callers with no gradient hand in at once, and could make step after step while the only gradient
-//! is computed. So nobody rests after an empty round, and one that keeps abstaining has nobody skipped.
+//! is computed. So nobody rests after an empty round, and a caller with none has nobody skipped.
 
 use std::time::Duration;
 
@@ -25,9 +25,6 @@ const INSIST_SLACK: Duration = Duration::from_secs(1);
 /// A caller that has begun to take its skipped rounds gets twice their number of rounds to catch
 /// up in, and this many more.
 const SPARE_ROUNDS: u64 = 4;
-
-/// For so many rounds after its last gradient, a caller that has none can have the late skipped.
-const EMPTY_ROUNDS: u64 = 3;
 
 /// What a member does in one attempt. Only a restart can change it, once it is decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -296,7 +293,13 @@ impl Participation {
     }
 
     /// Our own part of the attendance. `is_cheap`: one gradient is worth no noticeable wait.
-    pub fn count(&self, rank: usize, round: u64, is_cheap: impl FnOnce() -> bool) -> Count {
+    pub fn count(
+        &self,
+        rank: usize,
+        round: u64,
+        may_be_empty: bool,
+        is_cheap: impl FnOnce() -> bool,
+    ) -> Count {
         let reached = match self.role {
             Role::Undecided => 0,
             Role::Contributes => self.round.stages.max(1),
@@ -306,8 +309,7 @@ impl Participation {
             self.rest.is_some() || self.round.is_stalled || (self.round.is_first && is_cheap());
         let delay = self.slowness.delay().filter(|_| self.is_weighed && reached == 0 && !is_away);
         let has_begun = self.role == Role::Contributes && !self.is_leaving;
-        let has_work = self.needs_empty_rounds
-            || self.last_gradient.is_some_and(|last| round <= last + EMPTY_ROUNDS);
+        let has_work = may_be_empty || self.last_gradient == Some(round);
         Count {
             pending: std::array::from_fn(|stage| u32::from(stage >= reached)),
             awaited: u32::from(reached == 0 && !is_away && delay.is_none()),

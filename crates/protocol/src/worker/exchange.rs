@@ -348,6 +348,10 @@ impl<B: Backend> Reduction<B> {
             self.running = Some(finished);
             return None;
         }
+        if held.and_then(Frame::split).is_some_and(|(roll, _)| consensus.restart_if_empty(&roll)) {
+            outbox.push(Output::DropChunks);
+            return None;
+        }
         Some(self.become_ready(finished, at, &*backend))
     }
 

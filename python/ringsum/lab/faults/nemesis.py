@@ -38,6 +38,7 @@ def run(
     if job.workers < _FEWEST_WORKERS:
         raise LabError(f"faults need at least {_FEWEST_WORKERS} workers")
 
+    job = replace(job, stalls=any(FAULTS[kind].skips for kind in kinds))
     with Scene(job, folder, seed) as scene, closing(record.Writer(folder / record.FAULTS)) as log:
         try:
             scene.fleet.start()

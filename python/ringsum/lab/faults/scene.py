@@ -52,6 +52,8 @@ class RecordedJob:
     """The share of steps after which all load a recent checkpoint."""
     absences: float = 0.0
     """The share of steps in which some worker abstains, and in which one lacks each tensor."""
+    stalls: bool = False
+    """Some fault stalls a trainer until it is skipped, so not all may abstain at once."""
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
     loaders: int = 0
@@ -103,6 +105,7 @@ class Scene:
         command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
         command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
         command += [f"--outlier={job.outlier}", *(["--owes"] if job.owes else [])]
+        command += ["--stalls"] if job.stalls else []
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),

@@ -241,7 +241,9 @@ class Trainer:
     def lacks(self, what: str) -> bool:
         """Now and then this worker alone has no such thing, and now and then nobody has."""
         share = self.options.absences
-        return self.is_our_turn(share) or self.model.chance(what) < share / 2
+        # A step with no gradient waits for a stalled trainer, where the lab expects it skipped.
+        may_all_lack = what != "gradient" or not self.options.stalls
+        return self.is_our_turn(share) or (may_all_lack and self.model.chance(what) < share / 2)
 
     def call(self, tensors: Mapping[str, Array], abstains: bool) -> ringsum.Step:
         if self.options.backward and not abstains:
@@ -429,6 +431,7 @@ def main(trainer: type[Trainer] = Trainer) -> None:
     add("--outlier", help="a worker whose gradients are far larger, and often late")
     add("--flushes", type=float, default=0.0, help="the share of steps that ask for a flush")
     add("--owes", action="store_true", help="makes each flush an owed round, as under PyTorch")
+    add("--stalls", action="store_true", help="trainers may be stalled until they are skipped")
     add("--rollbacks", type=float, default=0.0, help="the share that end in loading a checkpoint")
     add(
         "--absences", type=float, default=0.0, help="the share that lack each tensor, or a gradient"

@@ -3,6 +3,7 @@
 mod body;
 mod debts;
 mod discard;
+pub(crate) mod heir;
 mod keeper;
 mod outputs;
 pub(crate) mod owed;

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Ring};
 use crate::Error;
-use crate::backend::owed;
+use crate::backend::{heir, owed};
 use crate::floats::Floats;
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
@@ -78,6 +78,8 @@ impl Ring {
                 residual.stamp() == stamp
             });
             if is_whole {
+                let gone = self.node.state.lock().worker.consensus().parts_gone();
+                heir::zero_parts(gone, &mut copy, 0);
                 let state = self.node.state.lock();
                 let consensus = state.worker.consensus();
                 let sum = state.worker.owed().filter(|_| consensus.rank().is_some()).cloned();

@@ -164,6 +164,26 @@ def test_sigterm_to_one_process_of_two_replicas_saves_and_pauses(replicas, tmp_p
     assert paused.step == history(crew)[-1]["step"] + 1
 
 
+@pytest.mark.parametrize("layout", ["whole", "sharded"])
+def test_replicas_resume_from_the_owed_sum_with_an_unbroken_runs_bits(replicas, tmp_path, layout):
+    class Pausing(OnReplicas):
+        steps, epochs = 7, None
+        options = {"bits": 2, "straggler_wait": float("inf"), "save_every": 2, "exact_saves": True}
+
+        def at(self, place):
+            if (place, self.job.step) == ("loss", 3) and self.once("pause"):
+                self.job.request("pause")
+
+    replicas(Pausing, layout, 2).ends(75, 75, 75, 75)
+    folder = Folder(tmp_path / "exp")
+    assert any(each.buffer.any() for each in folder.tensors(folder.find("paused"), "(owed)")[1])
+    resumed = (crew := replicas(Pausing, layout, 2).ends()).result()
+    assert "written off" not in crew.output()
+    (tmp_path / "exp").rename(tmp_path / "resumed")
+    unbroken = replicas(Pausing, layout, 2).ends().result()
+    torch.testing.assert_close(resumed["model"], unbroken["model"], rtol=0, atol=0)
+
+
 SCRIPT = """
 import signal, sys
 sys.path[:0] = {path!r}

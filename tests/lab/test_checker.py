@@ -519,10 +519,10 @@ def test_a_slow_worker_of_three_that_gets_no_turn_is_found_starved(
     assert bool([*steps.nobody_starves(History(runs, [{"kind": "begin"}]))]) == (skips > 2)
 
 
-@pytest.mark.parametrize("empty", [3, 4])
-def test_only_three_steps_in_a_row_may_have_no_member_while_one_is_late(empty: int) -> None:
-    start = {"kind": "start", "min_workers": 1}
-    abstentions = [{"kind": "submit", "step": n, "abstains": True} for n in range(empty)]
-    history = History({"w0": [[start, *abstentions]], "w1": [[start]]}, [])
-    history.steps = {number: Step({"skipped": ["w0", "w1"]}, []) for number in range(empty)}
-    assert bool([*steps.quorum(history)]) == (empty > 3)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_step_may_have_no_member_only_if_none_is_late(is_late: bool) -> None:
+    start, abstention = {"kind": "start", "min_workers": 1}, {"kind": "submit", "step": 0}
+    runs = {"w0": [[start, abstention | {"abstains": True}]]}
+    history = History(runs | {"w1": [[start, abstention | {"abstains": not is_late}]]}, [])
+    history.steps = {0: Step({"skipped": ["w0", "w1"]}, [])}
+    assert bool([*steps.quorum(history)]) == is_late

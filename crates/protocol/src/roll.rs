@@ -20,8 +20,6 @@ pub struct Roll {
     pub asks_flush: bool,
     /// Some member wants the next round to be an [owed](crate::Owed) one.
     pub asks_owed: bool,
-    /// Some member's caller has a use for a round with no gradient.
-    pub(crate) may_be_empty: bool,
     /// Some member is not leaving.
     pub(crate) has_stayer: bool,
     /// The parts of leavers' residuals that members have added to their own.
@@ -36,7 +34,6 @@ impl Roll {
         self.abstained.merge(&other.abstained);
         self.asks_flush |= other.asks_flush;
         self.asks_owed |= other.asks_owed;
-        self.may_be_empty |= other.may_be_empty;
         self.has_stayer |= other.has_stayer;
         self.inherited.merge(&other.inherited);
         self.states.extend(&other.states);

@@ -257,15 +257,15 @@ impl Consensus {
             && participation.stalled_at(self.waiting().duration(1, 0)).is_some_and(|at| at <= now)
     }
 
-    /// Whether this round has a use even if no member has a gradient.
-    pub(super) fn may_be_empty(&self) -> bool {
+    /// Whether this round has a use even if no member has a gradient. All members say the same.
+    fn may_be_empty(&self) -> bool {
         self.skipping.participation.needs_empty_rounds || self.position.is_owed_round()
     }
 
     /// Starts the attempt over if its result is a step with no gradient that some member was late
     /// for, and returns whether it did. All that get this result do so, in place of becoming ready.
     pub fn restart_if_empty(&mut self, roll: &Roll) -> bool {
-        let is_empty = roll.abstained.len() == self.view.members.len() && !roll.may_be_empty;
+        let is_empty = roll.abstained.len() == self.view.members.len() && !self.may_be_empty();
         let restarts = is_empty && roll.late.len() > 0 && self.generation().stalls() < LAST_STALL;
         if restarts {
             self.restart(self.generation().after_stalls(LAST_STALL));

@@ -92,7 +92,6 @@ impl Consensus {
             asks_flush: (leaves && !leaves_owing)
                 || due.any(|&step| Some(step) > self.position.flush),
             asks_owed: (leaves && leaves_owing) || self.owed.is_due(self.position),
-            may_be_empty: self.may_be_empty(),
             has_stayer: !self.is_leaving(),
             ..Roll::default()
         }

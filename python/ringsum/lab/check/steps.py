@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from ringsum.lab.check.history import History
 from ringsum.lab.faults.record import Entry
 
-_MOST_EMPTY_STEPS = 3
 _MOST_SKIPPED_IN_A_ROW = 2
 # The next gradient is waited for, unless it takes twice as long as those, and this much more.
 _STARVED_SLACK_S = 1.0
@@ -116,8 +115,8 @@ def nobody_starves(history: History) -> Iterator[str]:
 def quorum(history: History) -> Iterator[str]:
     """Two sides that both committed would also break agreement, since they would share a number.
 
-    A worker that chose to abstain is there all the same, but only a few steps in a row may go on
-    with nothing else.
+    A worker that chose to abstain is there all the same, but a step with no gradient must wait
+    for the late, unless it is an owed round.
     """
     needed = min(entry["min_workers"] for _, entry in history.entries("start"))
     idle = {(w, entry["step"]) for w, entry in history.entries("submit") if entry.get("abstains")}
@@ -128,14 +127,12 @@ def quorum(history: History) -> Iterator[str]:
             number += 1
     for worker, run in history.all_runs():
         idle.update((worker, number) for number in _abstained_for_a_copy(run))
-    empty_in_a_row = 0
     for number, step in history.steps.items():
         late = [name for name in step.skipped if (name, number) not in idle]
         if len(step.ring) - len(late) < needed:
             yield f"step {number} has {len(step.members)} members, and min_workers is {needed}"
-        empty_in_a_row = 0 if step.members else empty_in_a_row + 1
-        if late and empty_in_a_row > _MOST_EMPTY_STEPS:
-            yield f"step {number} is one more with no member, and did not wait for {late[0]}"
+        if late and not step.members and "owed" not in step.entry:
+            yield f"step {number} has no member, and did not wait for {late[0]}"
 
 
 def _abstained_for_a_copy(run: list[Entry]) -> Iterator[int]:

@@ -1,5 +1,7 @@
 # A flush on request, and gradients that are absent
 
+Under PyTorch a flush has since become [an owed round](the-owed-sum.md), and delivers nothing.
+
 Three defects had one root: a step's result said what the sums were, and nothing about who or what was in them.
 
 - A rehearsal's step 195 named 63 members, and held the gradients of 62. A worker with nothing to give handed in zeros.

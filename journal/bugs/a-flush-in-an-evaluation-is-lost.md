@@ -1,6 +1,6 @@
 # A flush that falls in an evaluation is lost
 
-**Fixed in part, and open.**
+**Fixed** by [the owed sum](../the-owed-sum.md), which needs no update and so can be made in any round. The rest of this page is from before that.
 
 **Found by.** A model that tried the commands as an operator would. 0.2.0 has it too.
 

@@ -1,6 +1,6 @@
 # Under Lightning, a GAN's checkpoint at an epoch's end followed no flush
 
-**Partly fixed.** A tester's sweep of Lightning's options found it.
+**Fixed** by [the owed sum](../the-owed-sum.md): a framework now flushes at the save itself. The rest of this page is from before that. A tester's sweep of Lightning's options found it.
 
 **How it showed.** With two optimizers and the default `ModelCheckpoint`, no checkpoint was exact, and each resume wrote its residuals off.
 

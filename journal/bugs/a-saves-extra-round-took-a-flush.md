@@ -1,6 +1,6 @@
 # The extra round before a save took a leaver's flush
 
-**Fixed in part, and open.**
+**Fixed** by [the owed sum](../the-owed-sum.md), which needs no update and so can be made in any round. The rest of this page is from before that.
 
 **Found by.** A model that tried to break [the fix which added that round](workers-disagreed-on-first-tensors.md), with a drain at each step near a save.
 

@@ -1,6 +1,6 @@
 # A small ring skips nobody after a step with no gradients
 
-**Partly fixed.**
+**Fixed, but for what is now the rule:** under `join`, [a step with no gradient waits for the late](steps-with-no-member-run-away.md).
 
 **Found by.** Lab 32 of `make faults`.
 

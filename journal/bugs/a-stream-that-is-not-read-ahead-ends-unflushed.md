@@ -1,6 +1,6 @@
 # Lightning's checkpoint at a stream's first end follows no flush, if the script saves state of its own
 
-**Open.** It is what the fix of another bug leaves.
+**Fixed** by [the owed sum](../the-owed-sum.md): a framework now flushes at the save itself. The rest of this page is from before that. It was what the fix of another bug leaves.
 
 **How it shows.** A resume from it says that it writes the residuals off. So does one from a later epoch whose length differs from the last one's.
 

@@ -1,6 +1,6 @@
 # Residuals are written off
 
-**Fixed for a lone large spike of up to 16 steps. Otherwise open.** A reading of 0.2.0's documents against the promise of conservation found it.
+**Partly fixed.** With [the owed sum](../the-owed-sum.md), a pause, a framework's checkpoint and a `Job`'s with `exact_saves=True` lose nothing. The rest of this page is from before that. A reading of 0.2.0's documents against the promise of conservation found it.
 
 **How it shows.** A residual is dropped, logged and listed in `write_offs` in three kinds of case.
 

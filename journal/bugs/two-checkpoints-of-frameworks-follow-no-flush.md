@@ -1,6 +1,6 @@
 # Two kinds of the frameworks' checkpoints follow no flush
 
-**Open.** A comparison of killed runs with unbroken ones found them.
+**Fixed** by [the owed sum](../the-owed-sum.md): a framework now flushes at the save itself. The rest of this page is from before that. A comparison of killed runs with unbroken ones found them.
 
 **How it shows.** A checkpoint is not exact if Trainer saves it at the end of a stream without a length, or if it follows a launch's first step. A resume from it says that it writes the residuals off.
 

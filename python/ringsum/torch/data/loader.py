@@ -106,7 +106,7 @@ class Loader:
         transform: Callable[[Any], Any] | None = None,
         # Gains an exact checkpoint at each epoch's end, where a resume otherwise loses about one
         # step's gradient. Off since it sends that step as float32, and needs a len(). Turn it on if
-        # the script saves there. See journal/flushes-and-absent-gradients.md.
+        # the script saves there. See journal/the-owed-sum.md.
         flush_epochs: bool = False,
         is_whole: bool | None = None,
         spare_batches: bool = False,

@@ -1,6 +1,6 @@
 # A small ring skips nobody after a step with no gradients
 
-**Fixed, but for what is now the rule:** under `join`, [a step with no gradient waits for the late](steps-with-no-member-run-away.md).
+**Fixed under `join`, and open for a `Job`'s evaluations.** Under `join`, [a step with no gradient waits for the late](steps-with-no-member-run-away.md).
 
 **Found by.** Lab 32 of `make faults`.
 
@@ -12,4 +12,4 @@
 
 **Left.** A round that has no gradient itself, and follows another, still waits. A task may rightly take minutes, and a ring that spun on without it would evict its worker. The first fix skipped in the second such round, and this one does not.
 
-**Test.** `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`. `test_a_small_ring_skips_a_hung_script_in_its_second_empty_step` is expected to fail.
+**Test.** `test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout`.

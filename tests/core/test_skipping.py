@@ -8,7 +8,6 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 import ringsum
-from open_bugs import is_open
 from ringsum.core.errors import SettingError
 from support import until
 from threaded_job import SHAPES, Job, Tensors, assert_conserved, bits_of, gradient
@@ -219,18 +218,6 @@ def test_a_small_ring_skips_a_hung_script_before_a_short_step_timeout(job: Job, 
     for _ in range(empty):
         job.each(rings, lambda ring: step(ring, abstains=True))
     assert job.each(others, step)[0].skipped == (hung.name,)
-
-
-@is_open("a-small-ring-skips-nobody-after-an-empty-step")
-def test_a_small_ring_skips_a_hung_script_in_its_second_empty_step(job: Job) -> None:
-    def abstain(ring: ringsum.Ring) -> ringsum.Step:
-        list(ring.catch_up())
-        return ring.begin().finish()
-
-    *others, hung = rings = job.found(3, straggler_wait="auto", step_timeout=4)
-    job.step(rings)
-    job.each(rings, abstain)
-    assert job.each(others, abstain)[0].skipped == ("w0", "w1", hung.name)
 
 
 def test_a_hung_script_is_evicted_and_not_skipped_while_all_others_abstain(job: Job) -> None:

@@ -85,6 +85,9 @@ So it is off by default.
 
 ## Limits
 
+- Frequent rounds make residuals larger where the gradient has a steady mean. With 8 workers, and a mean as large as the noise,
+  `report.residual` after 300, 600 and 900 steps was 7.9, 7.7 and 7.6 with no flush, 8.3, 8.7 and 10.6 with one every 200 steps, and
+  17.5, 33 and 40 with one every 20. With no mean it stayed at 2. The likely cause is that sharing moves the owners' holdback to senders.
 - A `Job`'s pause makes its round only once its first save is confirmed. The two could overlap.
 - Each process of a replica hashes the whole owed sum in a save, and holds a whole one during a load.
 - The fault lab balances owed sums through kills, pauses and leaves, but not through loads. The simulator covers those.

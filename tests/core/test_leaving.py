@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
-from open_bugs import is_open
 from support import until
 from threaded_job import SHAPES, Job, Tensors, copy, crash, gradient, norm_of, total
 

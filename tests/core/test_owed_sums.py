@@ -127,7 +127,9 @@ def test_a_late_member_is_in_the_sum_and_is_given_it_when_it_catches_up(job: Job
 
     others[0].request_owed_round()
     job.each(others, step)
-    assert job.each(others, abstain)[0].is_owed and (state := others[0].state_dict())["exact"]
+    assert job.each(others, abstain)[0].is_owed
+    state = others[0].state_dict()
+    assert state["exact"]
     assert_close(total([state["owed"]]), before)
     job.each(others, step)
     missed = late.catch_up()

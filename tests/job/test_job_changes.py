@@ -187,7 +187,7 @@ CONTAINERS = {
 def test_a_change_to_any_one_value_in_memory_is_found(kind, dtype):
     def is_same(values):
         ours, theirs = (Batches(CONTAINERS[kind](each), 4, list) for each in (values, first))
-        assert ours.sources[0].is_known
+        assert ours.sources[0].contents.is_whole
         try:
             Manifest(ours, []).load_state_dict(Manifest(theirs, []).state_dict())
         except JobError:
@@ -244,6 +244,11 @@ def test_a_change_to_any_one_batch_duration_or_shard_is_found():
 
     assert fingerprints(2) == fingerprints(2)
     assert all(a != b for a, b in zip(fingerprints(2), fingerprints(3), strict=True))
+
+
+def test_paths_that_collate_reads_are_not_taken_for_all_of_the_data():
+    assert Batches(["a.wav"], 1).sources[0].is_known
+    assert not Batches(["a.wav"], 1, list).sources[0].is_known
 
 
 def test_a_version_may_be_a_numpy_number():

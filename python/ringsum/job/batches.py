@@ -97,6 +97,8 @@ class Batches(Data):
             ids=None if ids is None else _digest_of_ids(ids, len(dataset) if is_sized else None),
             drop_on=exceptions(drop_on),
             contents=contents,
+            may_be_names=collate is not default_collate
+            and not (contents and contents.first_floats),
             dataset=None if callable(size) else dataset,
         )
         self.sources = [source]

@@ -75,13 +75,16 @@ class Source:
     """A function of the script's lists each epoch's shards, so a task may change them."""
     contents: Contents | None = None
     """Of a dataset that has no version."""
+    may_be_names: bool = False
+    """Its items have no floats, and go through the script's `collate`, which may read files."""
     dataset: Sized | None = None
     """If the units follow from its length, which the script may change."""
 
     @property
     def is_known(self) -> bool:
         """No change to its items can pass unseen, if the script keeps its word."""
-        return "version" in self.facts or bool(self.contents and self.contents.is_whole)
+        is_compared = bool(self.contents and self.contents.is_whole) and not self.may_be_names
+        return "version" in self.facts or is_compared
 
 
 class Data:

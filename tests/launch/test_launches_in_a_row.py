@@ -122,7 +122,7 @@ def test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned(hosts):
         (signal.SIGTERM, "ab", "", 75, "half"),
         (signal.SIGTERM, "a", "c", 0, "whole"),
         (signal.SIGKILL, "a", "c", 0, "whole"),
-        (signal.SIGKILL, "a", "", 75, "half"),
+        (signal.SIGKILL, "a", "", 0, "whole"),
     ],
 )
 def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, spares, code, export):
@@ -147,7 +147,7 @@ def test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scr
 ):
     script = EXPORTING.replace("report_finished()", "report_formed(), report_finished()")
     script += 'while not os.path.exists("finish"): time.sleep(0.1)'
-    hosts.run("", "--hosts=3", script=script).start(*"abc")
+    hosts.run("", "--hosts=3", "--restarts=0", script=script).start(*"abc")
     board = Board(hosts.lab.store.url, hosts.env["RINGSUM_JOB"], hosts.lab.secret)
 
     def reports():

@@ -82,6 +82,7 @@ class Rounds:
 
     def run(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         """Returns with the last checkpoint confirmed, and its state in the script's objects."""
+        self._watchdog.workers = place(*map(options.get, ("name", "rank", "workers"))).workers or 1
         if not (final := self._watchdog.final()):
             try:
                 self._take_part(quorum_timeout, options)
@@ -286,6 +287,7 @@ class Rounds:
             return ring.request_owed_round()
         self._save_began = time.monotonic()
         with machine.saving(ring_state) as info:
+            info["workers"] = self._watchdog.workers
             machine.log.note_save()
             # A score may swap an average in for the weights, and then back, on all workers alike.
             self._checkpoints.begin(course.step, info, wait=bool(course.agenda))

@@ -76,6 +76,7 @@ impl World {
         Stats {
             largest_ring: world.env.scenario.quorum.workers,
             rounds: world.env.checker.round_count(),
+            inherited: world.env.checker.tokens_inherited(),
             write_offs: world.env.checker.newest_view().write_offs.len() as u64,
             ..world.env.stats
         }
@@ -141,7 +142,6 @@ impl World {
             host: String::new(),
             machine: machine as u32,
             number: None,
-            command: 0,
             rack: format!("r{}", name.0 % self.env.scenario.racks),
             address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),

@@ -1,5 +1,7 @@
 # A cache hid an outage
 
+**Ended:** a read is now dropped only for an exception in `drop_on=`. See [the design](../job-bad-batches.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that ran jobs under faults.

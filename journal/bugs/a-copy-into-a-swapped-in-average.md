@@ -1,5 +1,7 @@
 # A worker that takes a copy while its average is swapped in mixes it with the weights
 
+**Ended:** the sharing is now refused when it arises. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Open.** Copying states within one process found it. It has not been shown in a running job.
 
 **How it shows.** A task sets `p.data = average`, and a later one swaps back. A worker that is between the two takes a copy of a later state, and has the same values in both. A new process is not affected.

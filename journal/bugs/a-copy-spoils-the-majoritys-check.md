@@ -1,5 +1,7 @@
 # A member that has had a copy spoils the majority's check
 
+**Ended:** a joiner no longer takes one member's word for a header. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Partly fixed.** [The fix for discards](a-discarded-step-returns-through-a-restart.md) caused it.
 
 **Found by.** An independent check on real processes, with a flipped bit in one member's weights.

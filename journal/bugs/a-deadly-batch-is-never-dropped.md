@@ -1,5 +1,7 @@
 # A batch that kills an evaluation's workers, or a lone one, is never dropped
 
+**Ended:** the worker's restart names the batch, and `leave_out=` skips it. See [the design](../job-bad-batches.md). What follows is from before that.
+
 **Found by.** A reading of 0.2.0's documents and journal.
 
 **How it showed.** Each restart died of the same batch.

@@ -1,5 +1,7 @@
 # A dataset that a task grew was an epoch late
 
+**Ended:** a listed stream's next epoch now waits for the tasks. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that tried `Job` as a user would.

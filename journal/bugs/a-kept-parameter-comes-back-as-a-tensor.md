@@ -1,5 +1,7 @@
 # A parameter that a `Job`'s state has gained is described differently after a copy
 
+**Ended:** the sharing is now refused when it arises. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Open.** Copying states within one process found it. It has not been shown in a running job.
 
 **How it shows.** A script appends one of its model's `nn.Parameter`s to a list in `state=` during the run. A worker takes a copy, and all append it again. That worker's header and list of tensors now differ from the others'. Workers compare such descriptions, and all must save the same bytes.

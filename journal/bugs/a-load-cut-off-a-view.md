@@ -1,5 +1,7 @@
 # A load cut off a tensor that its object gave as a view
 
+**Ended:** an object whose load assigns must now say `InPlace` or `ByValue`, and replacing an `InPlace` tensor is refused. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Found by.** An attempt to break an earlier fix.
 
 **How it showed.** `state_dict` gave a tensor detached, bare or as an array, and the load assigned. After a resume another holder of it had 1, for 21. So it went if a task gave both a new tensor.

@@ -1,5 +1,7 @@
 # A load overwrote a script's constant
 
+**Ended:** an object whose load assigns must now say `InPlace` or `ByValue`. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Found by.** A comparison of a resumed job with an unbroken one.
 
 **How it showed.** A curriculum's `state_dict` named one of two constant tensors. A resume wrote the other's values into it, and later stages trained with the wrong class weights.

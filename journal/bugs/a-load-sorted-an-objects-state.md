@@ -1,5 +1,7 @@
 # A load sorted an object's state
 
+**Ended:** a checkpoint of 0.2.0 whose order is lost is now refused until that is accepted. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Found by.** A comparison of a resumed job with an unbroken one.
 
 **How it showed.** A script's own weight average zips its dict's values with the model's parameters. After any resume it mixed them up, with relative errors of 1.3 to 1.5, and exit 0.

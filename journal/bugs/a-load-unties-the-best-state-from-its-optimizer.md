@@ -1,5 +1,7 @@
 # A load untied a script's best state from its optimizer
 
+**Ended:** the sharing is now refused when it arises. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Partly fixed.** A tester's sweep of ordinary `Job` scripts, with a kill or a resume, found it.
 
 **How it showed.** A task called `optimizer.load_state_dict(best["o"])`, with `best` in `state=`. After one of two workers was killed, the job exited with 70. After a resume it had other scores, silently.

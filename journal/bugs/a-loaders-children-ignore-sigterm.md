@@ -1,5 +1,7 @@
 # A loader process's children ignore SIGTERM
 
+**Ended:** a loader process no longer ignores SIGTERM. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed in part.** Two earlier fixes were tried and undone, since they turned a hang that shows at once into silent wrong results.
 
 **Found by.** A model that tried `Job` as a user would.

@@ -1,5 +1,7 @@
 # A resume trained on changed files
 
+**Ended:** the job now compares the script's `ids=` and `version=`, and checks a stream's `min_items=`. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that tried `Job` as a user would.

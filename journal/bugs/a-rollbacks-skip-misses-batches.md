@@ -1,5 +1,7 @@
 # A rollback's skip missed the batches that it was for
 
+**Ended:** a stream now refuses a count of batches, and takes named shards in `leave_out=`. See [the design](../job-bad-batches.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that ran jobs under faults.

@@ -1,5 +1,7 @@
 # Accepted items do not start the epoch again
 
+**Ended:** accepted `ids=` start the epoch again, once. See [the design](../comparing-data.md). What follows is from before that.
+
 **Open.**
 
 **Found by.** A model that tried resumes as an operator would.

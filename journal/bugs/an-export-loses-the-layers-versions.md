@@ -1,5 +1,7 @@
 # An export lost the layers' versions
 
+**Ended:** the versions are now a part of any `state_dict` in the state. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Found by.** An independent test of the operator's tools, on real jobs.
 
 **How it showed.** Loaded from `ringsum export`'s `.pt` or from `load_checkpoint`, PyTorch's quantization observers took their state for an old one, and reset `eps` in silence.

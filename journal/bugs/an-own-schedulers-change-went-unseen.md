@@ -1,5 +1,7 @@
 # A change to a script's own scheduler goes unseen
 
+**Ended:** this is now a stated limit, which plain PyTorch shares. `config=` has the change refused. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Open.**
 
 **Found by.** A model that tried resumes as an operator would.

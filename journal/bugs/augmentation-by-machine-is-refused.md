@@ -1,5 +1,7 @@
 # Augmentation that depends on the machine is refused as other data
 
+**Ended:** no item is compared any more. See [the design](../comparing-data.md). What follows is from before that.
+
 **Open.**
 
 **Found by.** A reading of 0.2.0's documents and journal.

@@ -1,5 +1,7 @@
 # An accepted change of schedulers kept the old rate
 
+**Ended:** a changed scheduler is now refused. A `LambdaLR`'s new function applies from its next step, as in PyTorch. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Found by.** A model that tried resumes as an operator would.
 
 **How it showed.** A finished cosine that gave way to a plateau, or to a scheduler of another name, left the rate at 0. An added cosine began at its top. A longer `LambdaLR` had an epoch at 0.

@@ -1,5 +1,7 @@
 # SIGTERM cut a shard short in silence
 
+**Ended:** a loader process now dies with its decoders, and a signalled worker uses nothing that it has read. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that read the code.

@@ -1,5 +1,7 @@
 # Sampling cuts short the cache that an evaluation's `Stream` fills as it yields, so every score is of a few items
 
+**Ended:** there is no sample any more. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed for evaluations**, where a fix had caused it. **Open for training**, as in 0.2.0.
 
 **Found by.** An independent attempt to break the latest fixes.

@@ -1,5 +1,7 @@
 # State that a job has not declared is lost
 
+**Ended:** this is now a stated limit, which DDP shares. The search for schedulers is gone. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A reading of 0.2.0's documents and journal.

@@ -1,5 +1,7 @@
 # Unseeded augmentation hid a rank's part
 
+**Ended:** the job now compares the script's `ids=`. See [the design](../comparing-data.md). What follows is from before that.
+
 **Fixed in part, and open.**
 
 **Found by.** A model that tried `Job` as a user would.

@@ -99,6 +99,17 @@ def test_a_list_that_gains_the_models_own_tensors_is_refused(part):
         state.tensors()
 
 
+@pytest.mark.parametrize(("second", "view"), [("b", lambda x: x), ("a", lambda x: x[:1])])
+def test_containers_may_gain_one_memory_twice_until_it_is_written_to(second, view):
+    state = State(objects := {"model": torch.nn.Linear(2, 2), "a": [], "b": []})
+    objects["a"].append(shared := torch.zeros(2))
+    objects[second].append(view(shared))
+    state.tensors(), state.tensors()
+    shared.add_(1)
+    with pytest.raises(JobError, match="share memory that has been written to"):
+        state.tensors()
+
+
 def test_what_the_script_shares_from_its_start_is_loaded_and_must_stay_shared():
     def objects():
         model = torch.nn.Sequential(torch.nn.Linear(2, 2))

@@ -5,6 +5,7 @@ each update also changes `best`, but not on a worker that has loaded a copy sinc
 """
 
 from collections.abc import Mapping
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,8 @@ class Sharing:
         }
         """The tensors that the objects which are `InPlace` had at the start."""
         self._twins = self._find_twins(states)
+        self._first_overlaps = {*self._find_overlaps(states)}
+        self._overlaps: dict[tuple[Keys, Keys], tuple[Tensor, int]] = {}
 
     def note_load(self) -> None:
         """A tensor that was only a placeholder, of another shape, is now the job's."""
@@ -62,6 +65,14 @@ class Sharing:
                 f"the state's {path_of(twins[0])} is a tensor that {twins[0][0]} has under another "
                 f"key too, and a load would part them. Clone it, or declare ByValue({twins[0][0]})"
             )
+        before, self._overlaps = self._overlaps, self._find_overlaps(states)
+        for pair in sorted(before.keys() & self._overlaps.keys() - self._first_overlaps, key=repr):
+            (old, was), (new, now) = before[pair], self._overlaps[pair]
+            if old is new and was != now:
+                raise JobError(
+                    f"the state's {path_of(pair[0])} and {path_of(pair[1])} share memory that has "
+                    "been written to, and a load would part them. Keep only one, or clone it"
+                )
 
     def _states(self) -> dict[str, Any]:
         """A large model's takes milliseconds, so it is read only if something may share it."""
@@ -102,6 +113,22 @@ class Sharing:
             and not (is_container(each) or isinstance(each, _OWNERS))
             for at, part in dense_parts(state, (name,))
             if firsts.setdefault((name, id(part)), at) != at
+        }
+
+    def _find_overlaps(
+        self, states: Mapping[str, Any]
+    ) -> dict[tuple[Keys, Keys], tuple[Tensor, int]]:
+        """Tensors of dicts and lists that overlap, each pair with one of them and its version.
+
+        That is harmless until they are written to. One tensor twice in one container is loaded so.
+        """
+        held = {name: state for name, state in states.items() if is_container(self._declared[name])}
+        parts = [(at, x) for at, x in dense_parts(held) if type(x) is Tensor and x.is_contiguous()]
+        parts.sort(key=lambda item: item[1].data_ptr())
+        return {
+            (at, other): (x, private.version(x))
+            for (at, x), (other, y) in pairwise(parts)
+            if y.data_ptr() < x.data_ptr() + x.nbytes and not (x is y and at[0] == other[0])
         }
 
 

@@ -94,6 +94,8 @@ class Script:
     def main(self):
         options = {"bits": 32, "save_every": 10, "log": lambda r: self.record("log", **r)}
         options |= {"checkpoints": "exp", "state": declared(self.state), **self.options}
+        # Tests end a job early by `steps`, and go on with it at another size.
+        options["accept"] = [*options.get("accept", ()), "steps"]
         self.job = Job(self.model, self.optimizer, **options)
         self.add_tasks()
         turns = [self._recording(turn, *pair) for turn, pair in enumerate(self.turns())]

@@ -28,6 +28,9 @@ def named(item, **options):
         (lambda: Batches(Items(), 4, ids=range(5)), "ids= has 5 names"),
         (lambda: Batches(Items(), 4, ids="train"), "ids= takes a list"),
         (lambda: Batches(Items(), 4, ids=[object()] * ITEMS), "takes strings"),
+        (lambda: Batches(Items(), 4, ids={*range(ITEMS)}), "a set has no order"),
+        (lambda: Batches(range(9), 4, leave_out=[9]), "has 9, which is not"),
+        (lambda: Batches.by_duration(range(2), [1, 1], 4, leave_out=["u1"]), "indices"),
         (lambda: Batches(range(9), 4, drop_on="OSError"), "classes of exceptions"),
         (lambda: Batches(range(9), 4, leave_out=["a.wav"]), "indices"),
         (lambda: Stream([0], range, key=int), "give Stream min_items="),
@@ -48,6 +51,17 @@ def test_one_changed_id_is_refused(kind):
     manifest(0).load_state_dict(manifest(0).state_dict())
     with pytest.raises(JobError, match="other items"):
         manifest(1).load_state_dict(manifest(0).state_dict())
+
+
+def test_the_same_ids_are_the_same_in_any_kind_of_list():
+    kinds = range(ITEMS), [*range(ITEMS)], np.arange(ITEMS), dict.fromkeys(range(ITEMS)).keys()
+    assert len({Batches(Items(), 4, ids=each).sources[0].ids for each in kinds}) == 1
+
+
+def test_a_function_that_gives_no_count_of_items_ends_the_job_at_its_first_shards_end(launch):
+    data = Stream([0], lambda _: torch.arange(8).split(2), key=list, min_items=lambda _: None)
+    crew = launch(variant(Script, data=lambda _: data), 1).ends(BROKEN)
+    assert "min_items must be a whole number" in crew.output()
 
 
 @pytest.mark.parametrize("steps", [9, 5], ids=["longer", "finished"])

@@ -23,6 +23,10 @@ SHARDS = [(0, 50), (50, 53), (53, 53), (53, 100), (100, 131), (131, 170), (170, 
 KILL = [("w1", "loss", 2, SIGKILL)]
 
 
+def items_in(shard):
+    return len(range(*shard))
+
+
 def shuffled(shard):
     items = list(range(*shard))
     random.shuffle(items)
@@ -40,7 +44,8 @@ def through_a_kill_and_a_resume(launch, data):
 @pytest.mark.parametrize("processes", [0, 2])
 def test_uneven_shards_count_once_through_a_kill_and_a_resume_at_another_size(launch, processes):
     through_a_kill_and_a_resume(
-        launch, lambda: Stream(SHARDS, shuffled, key=list, min_items=0, num_workers=processes)
+        launch,
+        lambda: Stream(SHARDS, shuffled, key=list, min_items=items_in, num_workers=processes),
     )
 
 
@@ -49,7 +54,7 @@ def test_a_shard_may_be_read_by_a_data_loader_with_processes_of_its_own(launch):
         return DataLoader(range(*shard), 4, num_workers=1)
 
     through_a_kill_and_a_resume(
-        launch, lambda: Stream(SHARDS, read, key=list, min_items=0, num_workers=1)
+        launch, lambda: Stream(SHARDS, read, key=list, min_items=items_in, num_workers=1)
     )
 
 
@@ -132,7 +137,7 @@ def test_a_mix_with_an_endless_source_keeps_its_shares_and_repeats_no_batch(laun
         return Stream.mix(
             {
                 Stream.endless(noise, batches=7): 0.8,
-                Stream(SHARDS, shuffled, key=list, min_items=0): 0.2,
+                Stream(SHARDS, shuffled, key=list, min_items=items_in): 0.2,
             }
         )
 
@@ -162,7 +167,7 @@ def test_a_truncated_shard_is_named_and_only_its_rest_is_dropped(launch):
 def test_a_batch_that_work_changes_in_place_is_whole_when_the_work_is_repeated(launch):
     class Careless(Script):
         def data(self):
-            return Stream(SHARDS, shuffled, key=list, min_items=0)
+            return Stream(SHARDS, shuffled, key=list, min_items=items_in)
 
         def loss(self, items):
             self.job.add(**{f"new at {self.job.step % 3}": 1})  # A new name repeats the work.

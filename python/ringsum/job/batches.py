@@ -1,6 +1,6 @@
 """`Batches`: a dataset that is read by index."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, Set, Sized
 from functools import cached_property
 from typing import Any
 
@@ -86,10 +86,12 @@ class Batches(Data):
                 "or its path. By those it checks that every worker has all of the same data"
             )
         self._left_out = frozenset(as_list("leave_out", leave_out))
-        if not callable(size) and not all(type(at) is int and at >= 0 for at in self._left_out):
-            raise JobError(
-                "leave_out= takes the items' indices in the dataset, as the job names them"
-            )
+        if isinstance(dataset, Mapping) or not callable(size) or isinstance(size, _Buckets):
+            indices = dataset.keys() if isinstance(dataset, Mapping) else range(len(dataset))
+            if unknown := [at for at in self._left_out if at not in indices]:
+                raise JobError(
+                    f"leave_out= has {unknown[0]!r}, which is not one of the dataset's indices"
+                )
         source = Source(
             self._list,
             self._read,
@@ -155,12 +157,12 @@ class Batches(Data):
 
 
 def _digest_of_ids(ids: Iterable[Any], items: int | None) -> str:
-    names = ids if isinstance(ids, range | np.ndarray) else as_list("ids", ids)
+    if isinstance(ids, Set) and not isinstance(ids, KeysView):
+        raise JobError("ids= takes a list in the dataset's order, and a set has no order")
+    names = ids.tolist() if isinstance(ids, np.ndarray) else as_list("ids", ids)
     if items is not None and len(names) != items:
         raise JobError(f"ids= has {len(names)} names, and the dataset has {items} items")
-    if not (
-        contents := Contents(names.tolist() if isinstance(names, np.ndarray) else names)
-    ).is_whole:
+    if not (contents := Contents(names)).is_whole:
         raise JobError("ids= takes strings, paths or numbers, or tuples of those")
     return contents.digest + contents.bits
 

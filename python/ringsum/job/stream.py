@@ -19,7 +19,7 @@ from ringsum.job.data import (
     exceptions,
     versioned,
 )
-from ringsum.job.errors import JobError, exiting_if_broken, whole
+from ringsum.job.errors import JobError, blaming, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation, number_of
 
 _SEEDS = 1 << 31
@@ -94,7 +94,12 @@ class Stream(Data):
 
         self.num_workers = whole("num_workers", num_workers, 0)
         facts = {"shards": digest_of(listed), **versioned(version)}
-        least = None if callable(min_items) else whole("min_items", min_items, 0)
+        least = min_items if callable(min_items) else whole("min_items", min_items, 0)
+
+        def least_of(shard: Any) -> int:
+            with blaming("min_items"):
+                return whole("min_items", least(shard), 0) if callable(least) else least
+
         left_out = as_list("leave_out", leave_out)
         if unknown := [each for each in left_out if not callable(shards) and each not in listed]:
             raise JobError(f"leave_out= has {unknown[0]!r}, which is not one of the shards")
@@ -103,7 +108,7 @@ class Stream(Data):
             read,
             facts,
             key=key,
-            min_items=min_items if callable(min_items) else lambda _: least or 0,
+            min_items=least_of,
             drop_on=exceptions(drop_on),
             left_out=left_out,
             is_listed_anew=callable(shards),

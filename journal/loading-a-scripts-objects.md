@@ -34,5 +34,6 @@ If they are the old ones, filled, then a constant that the object merely pointed
 An accepted change used to step each scheduler again from its start, with the old settings and with the new. That took 277 lines, and still kept old rates. A changed scheduler is now refused.
 One case was kept, since it is the usual cure after a collapse and is exact without any replay: a new rate multiplies the present one, for PyTorch's schedulers whose rates are in proportion to the first.
 
-The search of the heap for schedulers that were not declared went too. It found only those that the first update stepped. DDP loses undeclared state as well, and `ringsum drill` finds all kinds of it.
-A warning for an optimizer that has `initial_lr` and no declared scheduler was weighed, and would fire on the recipe's own Eden, which is told its step.
+The search of the heap for schedulers that were not declared went too. At first nothing replaced it, which gave up the refusal of a common mistake.
+An `LRScheduler` marks its optimizer's `step`, so a new job now refuses a marked optimizer that no declared object holds. That also finds a scheduler which steps by epochs, and asks for one that is told its step, which was sound.
+It misses a second scheduler beside a declared one, and `ReduceLROnPlateau`, which leaves no mark. `initial_lr` would not do as the mark, since the recipe's own Eden sets it.

@@ -1,6 +1,6 @@
 # State that a job has not declared is lost
 
-**Ended:** this is now a stated limit, which DDP shares. The search for schedulers is gone. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
+**Ended:** this is now a stated limit, which DDP shares. A forgotten `LRScheduler` is still refused, now by its mark on the optimizer. See [the design](../loading-a-scripts-objects.md). What follows is from before that.
 
 **Fixed in part, and open.**
 

@@ -1,28 +1,49 @@
-"""What a script has not declared is lost in a resume, just as under plain PyTorch."""
+"""A scheduler that would be lost in a fault is refused before a new job's first step."""
 
+from types import SimpleNamespace
+
+import pytest
+import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
+from ringsum.job.hyperparameters import check_schedulers_declared
+from ringsum.torch import JobError
 from torch.optim import lr_scheduler
 
 
 class Forgetting(Script):
+    period = 1
+
     def make_state(self):
         self.scheduler = lr_scheduler.LambdaLR(self.optimizer, lambda at: 0.5**at)
         return {}
 
     def update(self):
         self.optimizer.step()
-        self.scheduler.step()
+        if (self.job.step + 1) % self.period == 0:
+            self.scheduler.step()
 
 
-def test_an_undeclared_scheduler_starts_again_as_it_does_under_plain_pytorch(launch):
-    saved = None
-    for steps in 2, 5:
-        crew, plain = launch(variant(Forgetting, steps=steps), 1).ends(), Forgetting()
-        if saved:
-            plain.optimizer.load_state_dict(saved)
-        for _ in range(3 if saved else 2):
-            plain.update()
-        saved = plain.optimizer.state_dict()
-    rates = [each["param_groups"][0]["lr"] for each in (crew.result()[0], saved)]
-    assert rates == [0.01 / 8] * 2
+@pytest.mark.parametrize("period", [1, 20])
+def test_an_undeclared_scheduler_is_refused_before_the_first_step(launch, period):
+    crew = launch(variant(Forgetting, period=period), 2).ends(70, 70)
+    assert "a scheduler that is not in the job's state" in crew.output()
+    assert not crew.events("update")
+
+
+@pytest.mark.parametrize("way", ["declared", "nested", "wrapped", "owned", "listed"])
+def test_a_scheduler_that_the_state_holds_is_not_refused(way):
+    optimizer, other = (torch.optim.SGD([torch.zeros(1)], 1.0) for _ in range(2))
+    inner = lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 4)
+    outer = lr_scheduler.SequentialLR(optimizer, [inner, lr_scheduler.StepLR(optimizer, 2)], [3])
+    declared = {
+        "declared": inner,
+        "nested": outer,
+        "wrapped": SimpleNamespace(state_dict=inner.state_dict),
+        "owned": SimpleNamespace(state_dict=dict, inner=inner),
+        "listed": SimpleNamespace(state_dict=dict, parts=[inner]),
+    }[way]
+    check_schedulers_declared(objects := {"optimizer": optimizer, "other": other, "part": declared})
+    lr_scheduler.StepLR(other, 2)
+    with pytest.raises(JobError, match="other has a scheduler"):
+        check_schedulers_declared(objects)

@@ -18,6 +18,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from ringsum.checkpoints.layout import digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.modes import Modes
+from ringsum.torch import private
 from ringsum.torch.optimizers import parameters_of, with_inner
 
 _LONGEST_SETTING = 1024
@@ -135,6 +136,29 @@ class Hyperparameters:
         if not began:
             raise _refusal(f"the checkpoint does not say from which rate {name} has come")
         return rate / float(began)
+
+
+def check_schedulers_declared(objects: Mapping[str, Any]) -> None:
+    """For a new job. A declared object stands for the schedulers among its attributes."""
+    held = [part for each in objects.values() for part in (each, *_schedulers_in(each))]
+    holders = (each for each in held if not isinstance(each, Optimizer))
+    served = {optimizer for each in holders for optimizer in optimizers_in(each)}
+    for name, each in objects.items():
+        if isinstance(each, Optimizer) and private.has_scheduler(each) and each not in served:
+            raise JobError(
+                f"{name} has a scheduler that is not in the job's state, so a fault would start "
+                'it again. Give Job state={"scheduler": scheduler}'
+            )
+
+
+def _schedulers_in(each: Any) -> Iterator[Any]:
+    """The schedulers that it holds: directly, in a list or a dict, or by a bound method."""
+    for value in getattr(each, "__dict__", {}).values():
+        if isinstance(value, list | tuple | dict):
+            parts = value.values() if isinstance(value, dict) else value
+            yield from (part for part in parts if isinstance(part, LRScheduler))
+        elif isinstance(part := getattr(value, "__self__", value), LRScheduler):
+            yield part
 
 
 def optimizers_in(declared: Any) -> list[Optimizer]:

@@ -15,9 +15,10 @@ from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
+from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
-from ringsum.job.hyperparameters import Hyperparameters
+from ringsum.job.hyperparameters import Hyperparameters, check_schedulers_declared
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
@@ -283,6 +284,8 @@ class Machine:
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
+            if not Drill.ordered():  # A drill goes on, to show what a fault would lose.
+                check_schedulers_declared(self.recipe.objects)
             if self.recipe.start_from:
                 place = start_from.load(self.recipe)
                 self._hyperparameters.note_loaded_rates()

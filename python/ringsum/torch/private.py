@@ -194,6 +194,11 @@ def as_quantized(integers: Tensor, scales: Any, zeros: Any, axis: int | None = N
     return torch._make_per_channel_quantized_tensor(integers, scales, zeros, axis)
 
 
+def has_scheduler(optimizer: torch.optim.Optimizer) -> bool:
+    """An `LRScheduler` marks its optimizer's `step`, to notice the order of their calls."""
+    return any(hasattr(optimizer.step, mark) for mark in ("_wrapped_by_lr_sched", "_with_counter"))
+
+
 def loader_of(layer: torch.nn.Module) -> Any:
     """The method by which a layer takes its own part of a `state_dict`."""
     return layer._load_from_state_dict

@@ -1,5 +1,7 @@
 # A finished job's rerun fails
 
+**Ended since.** A finished `Job` [stays finished](../a-name-serves-one-job.md) under any number of workers. The account below is of the time before.
+
 **Partly fixed.** Running a script again for its export had caused it.
 
 **Found by.** An independent attack on that fix, with real processes.

@@ -1,5 +1,7 @@
 # A host of an ended launch sums in the next
 
+**Since then.** A host that gives its own ended launch again [is now refused](../a-name-serves-one-job.md), and no longer exits with 0.
+
 **Fixed.** An independent check on real processes found it at a7a2fd91.
 
 **How it showed.** Hosts ran `--launch pretrain && --launch tune`. One rebooted, took a seat in tune, and ran pretrain there: the sum was 1002, for 3.

@@ -1,5 +1,7 @@
 # A restart founded a script's next lockstep job
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md), so a second job of one name is refused in the first run. The account below is of the time before.
+
 **Fixed** for the jobs of one process, and under `ringsum run`.
 
 **Found by.** An independent check of a record of sums under faults.

@@ -1,5 +1,7 @@
 # A relaunch on other machines waits ten minutes
 
+**Since then.** Agents [now say](../a-name-serves-one-job.md) that an earlier Slurm job's launch is over. By hand, only a larger generation ends the wait.
+
 **Open.**
 
 **Found by.** A trial of launches in a row.

@@ -1,5 +1,7 @@
 # A job succeeds without what a lost rank was to write after its `Job`
 
+**Ended since.** The launch [says whose scripts it needs](../a-name-serves-one-job.md), by default all. The account below is of the time before.
+
 **Partly fixed.**
 
 **Found by.** An independent attempt to break the latest fixes.

@@ -1,5 +1,7 @@
 # A job that was run again refused a late rank
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md), and commands are no longer compared. The account below is of the time before.
+
 **Fixed.** A fix caused it.
 
 **Found by.** An independent attempt to break the fixes to the guards and to jobs in a row.

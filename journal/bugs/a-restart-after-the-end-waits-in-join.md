@@ -1,5 +1,7 @@
 # A worker that misses the end raises, and its restart waits
 
+**Since then.** A restart by hand [is now refused at once](../a-name-serves-one-job.md). A launcher's restart still waits.
+
 **No bug** for the error. **Impossible** for the wait, without a launcher.
 
 **Found by.** A trial on separate machines.

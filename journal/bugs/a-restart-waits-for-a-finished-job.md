@@ -1,5 +1,7 @@
 # A worker that returned as the job ended waited for 300 s
 
+**Since then.** A restart by hand [is now refused at once](../a-name-serves-one-job.md). A launcher's restart still waits.
+
 **Fixed**, but **given up** for a restart that has yet to join.
 
 **How it showed.** A restarted worker was still replaying when the others finished. It waited out `quorum_timeout`, and

@@ -1,5 +1,7 @@
 # A restarted shell's first command enters its second job
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md), so a second job of one name is refused in the first run, and commands are no longer compared. The account below is of the time before.
+
 **Fixed.** An earlier check knew it, and a kill of a real shell showed it at a7a2fd91. **It stays open for two commands that differ only in their environment or input.**
 
 **How it showed.** Outside `ringsum run`, `train.py first && train.py second` was killed and restarted in the second job. Both jobs got the sum 201, for 3 and 300.

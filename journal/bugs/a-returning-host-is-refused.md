@@ -1,5 +1,7 @@
 # A returning host is refused
 
+**Ended since.** A host that has rebooted [may have another command](../a-name-serves-one-job.md), unless an earlier stage had the launch's name. The account below is of the time before.
+
 **Open.** [The launcher's redesign](../stated-reasons.md) had caused it.
 
 **Found by.** An independent attack on that, with real processes.

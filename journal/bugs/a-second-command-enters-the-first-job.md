@@ -1,5 +1,7 @@
 # A shell's second command entered the first job
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md). A worker that has left returns only after an error, as a launcher's restart, or with `rejoin=True`. The account below is of the time before.
+
 **Fixed**, except outside `ringsum run` for a first command that ends without closing its ring. That looks like a crash, whose retry may have another flag. `test_nor_does_it_enter_one_whose_ring_the_first_has_only_dropped` is expected to fail.
 
 **Found by.** An independent check of a record of sums under faults.

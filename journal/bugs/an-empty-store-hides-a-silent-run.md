@@ -1,5 +1,7 @@
 # A run that the store has forgotten can get a rival
 
+**Ended since.** A first launch [waits for any run that a new store may hide](../a-name-serves-one-job.md), or for `ringsum init`. The account below is of the time before.
+
 **Given up**, for newcomers that have never seen the run's view and a ring that is silent. Three other cases are fixed, and [later all in which a newcomer has any sign of the run](../two-rings.md#a-new-run-on-an-empty-or-doubted-store).
 
 **How it showed.** The coordinator restarts empty, and `workers` newcomers arrive before the ring has restored it. They begin at step 0.

@@ -1,5 +1,7 @@
 # An integration opens PyTorch's store to strangers
 
+**Ended since.** [Openings now take the secret](../openings-take-the-secret.md), rank 0's store among them. The account below is of the time before.
+
 **Fixed** for a job with no secret, and for one whose ranks all meet on one machine's loopback. On several machines the store is as open as under DDP.
 
 **Found by.** A check of the guards against the documents.

@@ -1,5 +1,7 @@
 # A ring that was never closed let a restart into the next job
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md). A retry says `rejoin=True`, and a restart is then admitted. The account below is of the time before.
+
 **Fixed.**
 
 **Found by.** An independent check of a record of sums under faults.

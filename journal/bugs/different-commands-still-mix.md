@@ -1,5 +1,7 @@
 # A restart entered a second job although the commands differed
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md), and commands are no longer compared. The account below is of the time before.
+
 **Fixed.**
 
 **Found by.** An independent check of a record of sums under faults.

@@ -1,5 +1,7 @@
 # etcd's values are readable
 
+**Ended since.** [Openings now take the secret](../openings-take-the-secret.md), and values are encrypted. The account below is of the time before.
+
 **Open.**
 
 **Found by.** A reading of the code.

@@ -1,5 +1,7 @@
 # One job gets two default names
 
+**Ended since.** Such launches [are asked for `RINGSUM_JOB`](../a-name-serves-one-job.md) at their start. The account below is of the time before.
+
 **Open.**
 
 **Found by.** A trial of the default names.

@@ -1,5 +1,7 @@
 # Outside `ringsum run`, a spawned rank's restart sums its first lockstep job with the others' second
 
+**Ended since.** [A name serves one job](../a-name-serves-one-job.md), whichever process runs it. The account below is of the time before.
+
 **Open.**
 
 **Found by.** An independent attempt to break the latest fixes.

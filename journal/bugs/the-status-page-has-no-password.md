@@ -1,5 +1,7 @@
 # The status page has no password
 
+**Ended since.** [Openings now take the secret](../openings-take-the-secret.md), and the page always asks for its password. The account below is of the time before.
+
 **Fixed** beyond loopback.
 
 **Found by.** A reading of the documents.

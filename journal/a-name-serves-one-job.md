@@ -54,7 +54,8 @@ Nobody waits where nothing can be hidden, or harmed:
 
 `ringsum run --after all`, the default, succeeds only if each rank's script of one generation has exited with 0. If a `Job` has ended without a rank, all start again on the hosts that are left, as one of `--restarts`. `--after leader` needs only rank 0's script.
 
-That rerun is safe on any number of hosts, because a finished `Job` stays finished. Its last checkpoint has its `WORLD_SIZE`. Under another, it loads that checkpoint and returns, unless the launch has `RINGSUM_ACCEPT=steps`.
+That rerun is safe on any number of hosts, because a finished `Job` stays finished. Its last checkpoint has its `WORLD_SIZE`. Under another, a restart or a requeue loads that checkpoint and returns. A new launch whose end or settings differ is refused, until it accepts `steps` or `finished`.
+The first version left that launch finished too, with a warning. But a user who had raised `steps` then got the old model and code 0.
 
 ## 4. Agents
 

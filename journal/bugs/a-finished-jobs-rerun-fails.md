@@ -1,6 +1,6 @@
 # A finished job's rerun fails
 
-**Ended since.** A finished `Job` [stays finished](../a-name-serves-one-job.md) under any number of workers. The account below is of the time before.
+**Ended since.** A finished `Job` [stays finished](../a-name-serves-one-job.md) in a restart on any number of workers, and a new launch is asked which it means. The account below is of the time before.
 
 **Partly fixed.** Running a script again for its export had caused it.
 

@@ -39,6 +39,7 @@ def train(fold):
     while True:
         step = ring.allreduce({"w": numpy.full(1, fold, "f")}, note=b"1" * (here / "end").exists())
         assert step.sums["w"][0] == fold * len(step.members), "the jobs have mixed"
+        assert not os.getenv("RAISES")
         if code := os.getenv("FAILS"):
             globals()["kept"] = ring
             sys.exit(int(code))
@@ -64,7 +65,8 @@ def main():
             train(fold)
 
 def spawn(target, *args):
-    (child := multiprocessing.get_context("spawn").Process(target=target, args=args)).start()
+    context = multiprocessing.get_context(os.getenv("METHOD", "spawn"))
+    (child := context.Process(target=target, args=args)).start()
     child.join()
     if child.exitcode:
         sys.exit(child.exitcode)
@@ -152,6 +154,14 @@ def test_a_command_that_exits_with_an_error_and_an_open_ring_may_be_tried_again(
     for rank in range(2):
         start_shell(rank, "{0} stays 7")
     assert [start_shell(2, f"FAILS={code} {{0}} stays 7").wait() for code in (3, 4)] == [3, 4]
+
+
+def test_so_may_a_forked_worker_that_raises(start_shell):
+    for rank in range(2):
+        start_shell(rank, "{0} stays 7")
+    for _ in range(2):
+        shell = start_shell(2, "SPAWNS_ONCE=1 METHOD=fork RAISES=1 {0} stays 7")
+        assert (shell.communicate()[0], shell.returncode) == ("entered 7\n", 1)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import signal
 from types import SimpleNamespace
 
 import pytest
+from ringsum.core.launchers import is_restart
 from ringsum.launch.reasons import After
 from ringsum.tools.cli import orders
 from ringsum.tools.watch import State
@@ -51,6 +52,7 @@ def test_a_launch_succeeds_only_if_each_rank_that_it_needs_has_run_what_follows_
         assert fleet.roster.generation == 0 and "without w2" in " ".join(fleet.listing())
     else:
         assert fleet.hosts["b"].code is None and places(fleet) == {("0", "2"), ("1", "2")}
+        assert all(worker.call(is_restart) for worker in fleet.stepping)
         end(fleet.stepping)
         fleet.wait(60)
     assert (fleet.result(), fleet.hosts["b"].code) == (0, 0)

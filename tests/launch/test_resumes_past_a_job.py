@@ -1,4 +1,4 @@
-"""A `Job` that has finished stays finished, however many workers run its script again."""
+"""Under another number of workers, a `Job` that has finished goes on only if it is told to."""
 
 import os
 import subprocess
@@ -16,11 +16,19 @@ print("ended at", job.step)
 
 
 def test_an_ended_job_is_not_resumed_with_another_world_size_unless_that_is_accepted(tmp_path):
-    def ends_at(workers, **variables):
+    def run(workers, **variables):
         command = [sys.executable, "-m", "ringsum", "run", f"-n{workers}", sys.executable, "-c"]
-        env = os.environ | variables
-        output = subprocess.check_output([*command, SCRIPT], cwd=tmp_path, env=env, text=True)
-        return {line.split()[-1] for line in output.splitlines() if "ended at" in line}
+        options = {"cwd": tmp_path, "env": os.environ | variables, "text": True}
+        return subprocess.run([*command, SCRIPT], capture_output=True, **options)
 
-    assert ends_at(2) == ends_at(1) == ends_at(1, SCALES="1") == {"4"}
+    def ends_at(workers, **variables):
+        assert not (done := run(workers, **variables)).returncode, done.stderr
+        return {line.split()[-1] for line in done.stdout.splitlines() if "ended at" in line}
+
+    assert ends_at(2) == {"4"}
+    fresh = run(1)
+    assert fresh.returncode == 70 and "ended at" not in fresh.stdout
+    assert "RINGSUM_ACCEPT=steps" in fresh.stderr and "RINGSUM_ACCEPT=finished" in fresh.stderr
+    assert ends_at(1, RINGSUM_RESTART_COUNT="1", SCALES="1") == {"4"}
+    assert ends_at(1, RINGSUM_ACCEPT="finished") == {"4"}
     assert ends_at(1, RINGSUM_ACCEPT="steps") == {"8"}

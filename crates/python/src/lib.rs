@@ -36,6 +36,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
     module.add_function(wrap_pyfunction!(exit_if_lost, module)?)?;
+    module.add_function(wrap_pyfunction!(withdraw_marks, module)?)?;
     module.add_function(wrap_pyfunction!(lending::bucket_values, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
@@ -71,6 +72,12 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
 #[pyfunction]
 fn exit_if_lost() {
     ringsum::exit_if_lost();
+}
+
+/// The same, if it has failed.
+#[pyfunction]
+fn withdraw_marks(py: Python<'_>) {
+    py.detach(ringsum::withdraw_marks);
 }
 
 /// The widest vector instructions that the codec uses on this machine.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::sync::Once;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use std::{process, ptr, thread};
 
@@ -28,6 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// By job and worker, since threads may be workers too.
 static CLOSED: Mutex<BTreeMap<(String, String), Closed>> = Mutex::new(BTreeMap::new());
+/// The process that is ending with an error. Rings that it drops on its way out are not finished.
+static FAILED: AtomicU32 = AtomicU32::new(0);
 static MARKS: Mutex<Vec<Mark>> = Mutex::new(Vec::new());
 
 struct Mark {
@@ -64,7 +67,7 @@ pub async fn bars(config: &Config, store: &Store) -> Result<bool, StoreError> {
 
 pub async fn mark(config: &Config, registry: &Registry) {
     static WATCHES_THE_EXIT: Once = Once::new();
-    if config.rejoins {
+    if config.rejoins || FAILED.load(Relaxed) == process::id() {
         return;
     }
     // SAFETY: the handler ignores its argument, and Python never unloads an extension.
@@ -108,13 +111,21 @@ async fn withdraw(store: &Store, key: &str, start: u64) -> Result<(), StoreError
 }
 
 extern "C" fn withdraw_after_an_error(code: c_int, _: *mut c_void) {
+    if code != 0 {
+        withdraw_marks();
+    }
+}
+
+/// For a process that is ending with an error.
+pub fn withdraw_marks() {
+    FAILED.store(process::id(), Relaxed);
     // In a forked child, the lock may be held by a thread that it lacks.
     let mut marks = MARKS.try_lock().map(|mut it| std::mem::take(&mut *it)).unwrap_or_default();
-    marks.retain(|mark| code != 0 && mark.process == process::id());
+    marks.retain(|mark| mark.process == process::id());
     if marks.is_empty() {
         return;
     }
-    // This thread's locals are gone by now.
+    // In `exit`, this thread's locals are gone by now.
     let withdrawing = thread::Builder::new().spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
         let all = join_all(marks.iter().map(Mark::withdraw));

@@ -51,6 +51,7 @@ pub use backend::{
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};
+pub use finished::withdraw_marks;
 pub use floats::{Floats, memory_file};
 pub use log::Log;
 pub use observer::Observer;

@@ -30,7 +30,7 @@ def _after_childs_function() -> None:
     """A child that has failed is rightly taken for dead."""
     is_forked = multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn"
     if is_forked:
-        hooks = [] if is_failure(sys.exc_info()[1]) else _hooks
+        hooks = [_core.withdraw_marks] if is_failure(sys.exc_info()[1]) else _hooks
         threading.Thread(target=_run_after_other_threads, args=[hooks], daemon=False).start()
 
 

@@ -84,6 +84,8 @@ class Rounds:
         """Returns with the last checkpoint confirmed, and its state in the script's objects."""
         self._watchdog.workers = place(*map(options.get, ("name", "rank", "workers"))).workers or 1
         if not (final := self._watchdog.final()):
+            if self._watchdog.refusal:
+                raise JobError(self._watchdog.refusal)
             try:
                 self._take_part(quorum_timeout, options)
             except Error as error:

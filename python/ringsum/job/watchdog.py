@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from ringsum.checkpoints import Checkpoint, Checkpoints
+from ringsum.core.launchers import is_restart
 from ringsum.job.recipe import Recipe
 from ringsum.job.requests import Requests
 
@@ -28,6 +29,8 @@ class Watchdog:
         self._final: Checkpoint | None = None
         self.workers = 1
         """How many this launch has."""
+        self.refusal = ""
+        """Why `final` could not tell whether the job is to go on."""
         self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
         self.gives_up = threading.Event()
@@ -88,14 +91,19 @@ class Watchdog:
         info = newest.info
         if is_ours and self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):
             self._final = newest
-        elif (
-            info.get("workers", self.workers) != self.workers and "steps" not in self._recipe.accept
-        ):
-            # A script's end and settings may depend on WORLD_SIZE, so they cannot judge this.
-            logger.warning(
-                "%d workers have finished this job, so it stays finished under %d, although its "
-                "end or its settings now differ. To train it further, set RINGSUM_ACCEPT=steps. To "
-                "start again, give it a new folder",
-                *(info["workers"], self.workers),
+        elif info.get("workers", self.workers) != self.workers:
+            self._judge_another_size(newest)
+
+    def _judge_another_size(self, final: Checkpoint) -> None:
+        """The script's end or settings differ, by its user's wish or only through WORLD_SIZE."""
+        if "steps" in self._recipe.accept:
+            return
+        if "finished" in self._recipe.accept or is_restart():
+            self._final = final
+        else:
+            self.refusal = (
+                f"{final.info['workers']} workers have finished this job, and under {self.workers} "
+                "its end or its settings differ, perhaps only since they depend on WORLD_SIZE. To "
+                "train it further, set RINGSUM_ACCEPT=steps. To only load it and run the rest of "
+                "the script, set RINGSUM_ACCEPT=finished. To start again, give it a new folder"
             )
-            self._final = newest

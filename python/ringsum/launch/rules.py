@@ -471,7 +471,7 @@ class _Decision:
         may_restart = roster.failures < terms.restarts and failure != BROKEN
         if may_restart and len(fit) >= terms.min_hosts:
             roster.failures += 1
-            roster.restart_count += any(report.has_formed for report in reports)
+            roster.restart_count += 1  # That tells the `Job` to stay finished.
             roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
             roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")
             self._start(fit)

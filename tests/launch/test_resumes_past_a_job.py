@@ -22,7 +22,8 @@ def test_an_ended_job_is_not_resumed_with_another_world_size_unless_that_is_acce
         return subprocess.run([*command, SCRIPT], capture_output=True, **options)
 
     def ends_at(workers, **variables):
-        assert not (done := run(workers, **variables)).returncode, done.stderr
+        done = run(workers, **variables)
+        assert not done.returncode, done.stderr
         return {line.split()[-1] for line in done.stdout.splitlines() if "ended at" in line}
 
     assert ends_at(2) == {"4"}

@@ -1,8 +1,6 @@
 # Residuals are written off
 
-**Partly fixed, by [the owed sum](../the-owed-sum.md). Under PyTorch, any large spike's [debt is written off](../stale-debts.md), also a short one's.** A reading of 0.2.0's documents against the promise of conservation found it.
-
-**Partly fixed.** With [the owed sum](../the-owed-sum.md), a pause, a framework's checkpoint and a `Job`'s with `exact_saves=True` lose nothing. The rest of this page is from before that. A reading of 0.2.0's documents against the promise of conservation found it.
+**Partly fixed.** Under PyTorch, any large spike's [debt is written off](../stale-debts.md). With [the owed sum](../the-owed-sum.md), a pause, a framework's checkpoint and a `Job`'s with `exact_saves=True` lose nothing. The rest of this page is from before that. A reading of 0.2.0's documents against the promise of conservation found it.
 
 **How it shows.** A residual is dropped, logged and listed in `write_offs` in three kinds of case.
 

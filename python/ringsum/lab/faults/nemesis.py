@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from ringsum.lab.errors import LabError
@@ -38,6 +39,7 @@ def run(
     if job.workers < _FEWEST_WORKERS:
         raise LabError(f"faults need at least {_FEWEST_WORKERS} workers")
 
+    job = replace(job, stalls=any(FAULTS[kind].skips for kind in kinds))
     with Scene(job, folder, seed) as scene, closing(record.Writer(folder / record.FAULTS)) as log:
         try:
             scene.fleet.start()

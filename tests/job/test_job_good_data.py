@@ -379,13 +379,18 @@ def test_a_worker_that_reads_past_half_a_shard_stays_in_the_ring_and_holds_up_no
             for at, batch in enumerate(in_pairs(shard)):
                 if not shard[0] and self.name != "w0" and at < 100:
                     with Path("passed").open("a") as file:
-                        print(at, file=file)
+                        print(self.name, at, time.monotonic(), file=file)
                     time.sleep(0.1)
                 yield batch
 
     crew = launch(TakingOver, 3).ends(-SIGKILL, 0, 0)
     check_each_item_once(crew, 1, range(1000))
-    assert [*map(int, (crew.folder / "passed").read_text().split())] == [*range(100)]
+    names, places, times = zip(
+        *map(str.split, (crew.folder / "passed").read_text().splitlines()), strict=True
+    )
+    assert [*map(int, places)] == [*range(100)]
+    own = (event["time"] for event in crew.events("update") if event["worker"] == names[0])
+    assert sum(float(times[1]) < at < float(times[-1]) for at in own) > 2
 
 
 def test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_rest(launch):

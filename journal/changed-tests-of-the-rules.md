@@ -10,8 +10,7 @@ Tests that only gained an upgrade step, such as `ids=` or `RINGSUM_JOB`, and exp
 
 | test | what was lost |
 |---|---|
-| codec, `damage_in_any_kind_of_tile_fails_the_check` | It damages every 61st value, for every 13th. |
-| codec, `feedback.rs` | Four tests no longer run a ring that stays in its early steps. `residuals_stop_growing_at_every_width` compares means, for peaks, at all widths, though only 8 bits needed that. |
+| codec, `feedback.rs` | At 8 bits it compares means, for peaks, and its ring that stays early settles for 1,000 steps, for 100. That ring, the peaks at other widths, and the stride of `damage.rs` have been restored. |
 | `test_only_a_step_that_an_optimizer_left_unapplied_is_written_off` | It ignores write-offs in a worker's own name, which is how a spike's are now listed. |
 | the `job` fixture | It sets `RINGSUM_REJOIN=1`, so most tests no longer run the default, under which a finished name is refused. |
 | the drain in `test_launches_in_a_row.py` | It runs with `--restarts=0`. With restarts, only stand-in hosts test it. |
@@ -35,7 +34,7 @@ Tests that only gained an upgrade step, such as `ids=` or `RINGSUM_JOB`, and exp
 | an undeclared scheduler | It was refused in the first step. | It is lost in a resume, as under PyTorch. `ringsum drill` finds it. |
 | a changed rate that a dict holds too | It was refused. | The dict gets the checkpoint's value, in silence, as under PyTorch. |
 | a new rate for an old folder that began by `start_from` | It was followed. | It is refused. |
-| other data of the same length; a rank's part | A sample found them unasked, before any step. | They need `ids=`. A stream's part shows at its first shard's end, and not at all with `min_items=0`, which most tests give. |
+| other data of the same length; a rank's part | A sample found them unasked, before any step. | They need `ids=`. A stream's part shows at its first shard's end, and not at all with `min_items=0`, which many tests give. |
 | a signal to a loader's pool | The pool outlived it. | Only each item's counting once is asked. |
 
 ## As strict

@@ -56,6 +56,9 @@ def test_a_released_checkpoint_resumes_with_the_samples_that_were_left(job, name
         start, ours = (
             each["model"]["module.weight"] for each in (case["checkpoint"], steps[-1][2])
         )
+        # That release's last flush delivered into the weights what is now owed.
+        if not isinstance(codec := steps[-1][2]["ringsum"]["codec"], str):
+            ours = ours - 0.01 * sum(codec[1].values()) / workers
         assert (ours - case["final"]).norm() < 0.1 * (case["final"] - start).norm()
 
 

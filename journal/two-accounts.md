@@ -76,7 +76,7 @@ For the last, each tile's header has a byte for its error so far. That also tell
 
 **Blocks.** A chunk must hold whole tiles. If a tile were the unit, a chunk would no longer lie in one piece, and outputs, shares and the residual's files would all need strides. So a block is a strip of 64 rows.
 The cost is coarser chunks: a matrix of 100 rows has two. That did harm. A model of 8e6 values with a matrix of 250 × 8,000 had four chunks of 16 times the usual size, and behind a slow uplink its workers then probed their own links in every step.
-So a block of over 131,072 values may hold only a 64th of its model. A wider matrix has strips of 32 rows, or is taken for a vector. Tiles as the unit would mend that without losing column scales.
+So a block of over 131,072 values may hold only a 32nd of its model. A wider matrix has strips of 32 rows if those are that short, and is otherwise taken for a vector. Tiles as the unit would mend that without losing column scales.
 The residual stays in its tensor's order, so that other code can add to it. Storing it tile by tile would be faster, and would not change the wire.
 
 **Odd shapes.** Only live values are rotated, for any multiple of 16. So an edge, an idle row and a pruned weight are one case, and nothing is padded.

@@ -16,7 +16,7 @@ pub const MOST_BLOCK_LEN: usize = 1 << 20;
 /// A block has one owner. So beyond this length, it may hold only one of [`LEAST_BLOCKS`] equal
 /// parts of its model. Otherwise a few members would carry much of each step.
 const SHORT_BLOCK_LEN: usize = 1 << 17;
-const LEAST_BLOCKS: usize = 64;
+const LEAST_BLOCKS: usize = 32;
 
 /// A matrix with fewer rows is taken for a vector: scales for its columns would cost over an eighth
 /// of a bit a value.
@@ -42,16 +42,17 @@ impl Tiling {
     pub const PLAIN: Self = Self { rows: PLAIN_ROWS, ..Self::VECTOR };
 
     /// For a tensor of a model that compresses so many values in all. A matrix that is too wide for
-    /// full strips has strips of half the height, or else is taken for a vector.
+    /// full strips has strips of half the height if that gives twice as many blocks, since their
+    /// scales cost more. Otherwise it is taken for a vector.
     pub fn of(shape: &[usize], model_len: usize) -> Self {
-        let most_len = (model_len / LEAST_BLOCKS).clamp(SHORT_BLOCK_LEN, MOST_BLOCK_LEN);
+        let most_len = |blocks: usize| (model_len / blocks).clamp(SHORT_BLOCK_LEN, MOST_BLOCK_LEN);
         let columns = match *shape {
             // A stack of matrices, as of experts. Smaller last dimensions are a convolution's kernel.
             [_, .., rows, columns] if rows.min(columns) >= SIDE => columns,
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > most_len / (SIDE / 2) {
+        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / (SIDE / 2) {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -59,7 +60,7 @@ impl Tiling {
         if shape.iter().product::<usize>() < LEAST_ROWS * columns {
             return Self::VECTOR;
         }
-        let rows = if SIDE * columns <= most_len { SIDE } else { SIDE / 2 };
+        let rows = if SIDE * columns <= most_len(LEAST_BLOCKS) { SIDE } else { SIDE / 2 };
         Self { columns, rows, is_matrix: true }
     }
 

@@ -5,6 +5,7 @@ float32, the two must agree. Where it compresses, its resume must equal its own 
 """
 
 import copy
+import os
 import random
 from contextlib import contextmanager, nullcontext
 from types import SimpleNamespace
@@ -117,6 +118,8 @@ class Loop:
         home, told = ringsum.torch, {"job": f"j{case.seed}", "scaler": self.scaler}
         if case.way not in ("wrapper", "hook"):
             home, told["replica"] = ringsum.replicas, replica()
+        # A case's runs share a name, which seeds the codec. So each is a new generation of the job.
+        os.environ["RINGSUM_GENERATION"] = str(int(os.getenv("RINGSUM_GENERATION") or 0) + 1)
         if case.names:  # They sort against the ranks.
             told["name"] = "host-" + "zyxw"[self.rank // (2 if "replica" in told else 1)]
         if case.sends == "float32":

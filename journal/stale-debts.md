@@ -44,3 +44,7 @@ In its place, `core/cancelling.py` warns of the one case in which a step's error
 
 With steps scattered over that whole factor, every exact save writes something off, since the debt is far above the median step. Later large steps would have repaid it.
 A rule that told recurring large steps from one spike would keep it, but that is the kind of guess that the rewrite removed. `tuning={"stale_above": "inf"}` keeps every debt.
+
+`make drawn-steps` runs seeds 1,000 to 2,999 under `join`, of 48 steps each, with kills, restarts and flushes. All 2,000 passed, ten of them on 256 workers. The worst step's error was 1.14, and the median draw's worst 0.63.
+The steps without a fault or a flush had 16.2x at the least, and 18x in the median draw. 1,200 of the draws ran before the owed sum and hand-overs were merged. One was run again, since its process was killed from outside.
+Under `Job`, about 30 draws have run, and not the target's 400.

@@ -16,14 +16,14 @@ What is still open comes first, by class. A test that is marked as removed went 
 | an old growing stream repeats batches | A stream's checkpoint of 366eaa30, from after its next epoch had begun, repeats that epoch's first batches, aloud, if a task then changes the list | wrong | caused by a fix | **open**: Only checkpoints of that release or older. No test |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `ids=` shows a rank's part whatever the augmentation. Left: `Batches(range(n), size, fetch)` is not made to give `ids=`, and a `Stream` with `min_items=0` is not checked. The old sample saw both. `test_a_ranks_part_is_refused_before_any_step_whatever_its_items_are` |
 | [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: A loader dies with its decoder, and a signalled worker uses nothing that it has read. Left: a signal that reaches an in-process decoder well before it reaches the worker. `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` |
-| [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **open**. |
+| [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **open**: Under plain `join` a flush delivers all that is owed, as its caller has asked, and that includes an old spike's error. `tuning={"stale_above": 16}` writes that off instead. |
 | [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
 | [K34](bugs/a-restart-waits-for-a-finished-job.md) | Without `ringsum run`, a death before the first ring, or a restart after the job's end, costs `join_timeout` | hang | known | **partly**: A restart after the end is refused at once. Impossible for a death before the first ring, since something may yet restart it. `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker, which would otherwise never count again; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, `test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind` |
-| [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **open**. |
-| [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**. |
+| [a small ring skips nobody after an empty step](bugs/a-small-ring-skips-nobody-after-an-empty-step.md) | After a round with few gradients, a ring of under 34 waits `step_timeout` for a hung script | hang | new | **open**: The guide to late workers states it. Under `join` it is now the rule, so only a `Job`'s evaluation could do better. |
+| [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: The guide to late workers states it. |
 | [a drain in a resume](bugs/a-drain-in-a-resume.md) | A drain while a job reads its checkpoint can leave the rest without a quorum, and waiting | hang | new | **partly**: `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait` |
 | [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **partly**: A restart after the end is refused at once. Impossible for a death before the first ring, since something may yet restart it. `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
@@ -337,7 +337,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **no bug**: A replayed hello joins nothing, and stops nobody: `an_overheard_hello_earns_nothing` |
 | [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **fixed**: `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
 | [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **fixed**: `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
-| [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **impossible**. |
+| [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **impossible**: A firewall looks the same. A larger generation starts at once, and agents give one. |
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **fixed**: Such launches are asked for `RINGSUM_JOB` at once. `test_a_job_needs_a_name_unless_all_its_workers_get_one_of_its_own` |
 | [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **fixed**: Loader processes take SIGTERM's default action. `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
 | [one ranks error hangs lightnings save](bugs/one-ranks-error-hangs-lightnings-save.md) | With `save_on_exception`, an error in one rank's loader leaves all of Lightning's ranks waiting | hang | new | **fixed**: `test_a_fault_in_one_ranks_loader_ends_all_ranks` |

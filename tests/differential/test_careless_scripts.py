@@ -22,7 +22,9 @@ def launch(job, tmp_path, way):
     def launch(function, workers=2, restarts=1, prefix=(), **variables):
         torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--no-python"]
         torchrun += [f"--nproc-per-node={workers}", f"--max-restarts={restarts}"]
-        env = os.environ | variables | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
+        unnamed = {"RINGSUM_JOB": "", "RINGSUM_REJOIN": ""}  # Each torchrun names its own job.
+        env = os.environ | unnamed | variables
+        env |= {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
         script = [sys.executable, SCRIPT, tmp_path, way, function]
         return subprocess.run([*prefix, *torchrun, *script], env=env).returncode

@@ -141,13 +141,16 @@ def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, spa
     assert (hosts.folder / "export").read_text() == export
 
 
-@pytest.mark.parametrize("drained", ["a", "c"])
+@pytest.mark.parametrize(
+    ("drained", "restarts", "code", "export"),
+    [("a", 0, 75, "half"), ("c", 0, 75, "whole"), ("a", 3, 0, "whole")],
+)
 def test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scripts(
-    hosts, drained
+    hosts, drained, restarts, code, export
 ):
     script = EXPORTING.replace("report_finished()", "report_formed(), report_finished()")
     script += 'while not os.path.exists("finish"): time.sleep(0.1)'
-    hosts.run("", "--hosts=3", "--restarts=0", script=script).start(*"abc")
+    hosts.run("", "--hosts=3", f"--restarts={restarts}", script=script).start(*"abc")
     board = Board(hosts.lab.store.url, hosts.env["RINGSUM_JOB"], hosts.lab.secret)
 
     def reports():
@@ -158,5 +161,5 @@ def test_a_drain_while_all_scripts_are_past_their_job_spares_the_other_hosts_scr
     until(lambda: not is_listed(hosts, drained) or any(each.is_done for each in reports()))
     hosts.start("other", options=["--launch=another"])  # Its arrival makes the rules run.
     until(lambda: is_listed(hosts, "other"))
-    assert hosts.finish("b") == [75]
-    assert (hosts.folder / "export").read_text() == ("half" if drained == "a" else "whole")
+    assert hosts.finish("b") == [code]
+    assert (hosts.folder / "export").read_text() == export

@@ -48,6 +48,7 @@ def run(script, replicas=2, processes=2, *, is_separate=False, **settings):
             env["MASTER_PORT"] = ports[rank // size].getsockname()[1]
             if is_separate:
                 env |= {"RINGSUM_REPLICA": rank // size, "RINGSUM_WORKERS": replicas}
+                env.setdefault("RINGSUM_JOB", "servers")
             if not (pid := os.fork()):
                 _be(script, processes, env)
             running[pid] = rank

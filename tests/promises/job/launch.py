@@ -38,6 +38,7 @@ class Launch:
             CHECK_HOST=host,
             CHECK_MACHINE=nemesis.machines.holder[host],
             RINGSUM_JOB=self.job,
+            RINGSUM_ACCEPT="steps",  # Each launch has a later end, perhaps on other workers.
             RINGSUM_NAME=name,
             RINGSUM_WORKERS=len(self.names),
             RINGSUM_RESTART_COUNT=self.lives[name],

@@ -1,17 +1,20 @@
 # A sudden queue on an uplink costs a view change
 
-**Open.** `test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named` fails in about one run in seven. Its job reaches ring 2 with all 16 members.
-The cost is one repeated step. Nobody is evicted, and the rack is still named.
+Fixed: a ring now waits up to 2 s for a silent member if another member of its rack does not acknowledge either.
 
-| build | runs that failed, several at once on a busy machine |
-|---|--:|
-| 366eaa30 | 0 of 29 |
-| with [two accounts](../two-accounts.md) | 4 of 29 |
+**The problem.** With [two accounts](../two-accounts.md), `test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named` failed in 4 runs of 29, where 366eaa30 failed in none.
+Its job reached ring 2, as a rule with all 16 members. Once a healthy member was evicted.
 
-**What is known.** The second ring forms 3.1 to 3.4 s into the first step after the uplink slows. That is the limit on silence, counted from the step's start.
-Members in the slow rack hear of the new ring 1.1 to 1.5 s after the others. Before the fault, steps now take 1.0 to 1.3 s, where they took 2.3 s.
+**The cause.** At 16 members a worker is overdue after 400 ms without a heartbeat. The first step behind the slow uplink fills its queue at once, before TCP has measured a long round trip.
+The ring had stopped within a second. The old codec's healthy steps took 2.3 s in place of 1.1, and presumably taught the detector a longer timeout.
+My first guesses were the limit of 3.3 s on silence, and then a dial that timed out. Logs of the links showed neither.
 
-**A guess, not confirmed.** The rack's four members put about 1.2 MB into the uplink's queue at once, which is nearly 4 s.
-The detector stretches its limit by the round trips that TCP has measured. But a member whose only peer in that rack is last in the queue gets no acknowledgement before its limit.
+These runs slow the uplink, and look for a second ring 5.5 s later:
 
-**What might mend it.** Heartbeats could carry the longest round trip that their sender has seen, as they carry overload. That needs the simulator first.
+| option | runs that failed | against |
+|---|--:|---|
+| none | 4 of 17 | |
+| always wait as long as the watched member's whole rack is worth | 0 of 77 | The simulator's bound on recovery from one frozen worker fails. |
+| **wait so only while a rack-mate leaves our data unacknowledged** | 0 of 45 | A rack that is cut off is bypassed up to 2 s later. |
+
+A frozen process's kernel still acknowledges, and so do a dead machine's rack-mates. The simulator has no queues and never gives this sign, so only the lab's test covers it.

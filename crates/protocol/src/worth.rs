@@ -12,6 +12,8 @@ const ROUNDS_MISSED: u32 = 2;
 const LEAST_ABSENCE: Duration = Duration::from_secs(6);
 /// A script may be busy for seconds, but no healthy process stands still for this long.
 const LONGEST_HEALTHY_PAUSE: Duration = Duration::from_millis(750);
+/// By then TCP has measured the queue of a slow uplink, which excuses what silence is left.
+const LONGEST_UNSEEN_QUEUE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stakes {
@@ -45,6 +47,11 @@ impl Stakes {
     /// The same for a member whose whole process has gone silent.
     pub fn patience_with_silence(self) -> Duration {
         self.worth(1, LEAST_ABSENCE).min(LONGEST_HEALTHY_PAUSE).max(self.worth(1, self.period))
+    }
+
+    /// The same for a whole rack of so many `members`, as when its uplink has a sudden queue.
+    pub fn patience_with_rack(self, members: usize) -> Duration {
+        self.worth(members, LEAST_ABSENCE).min(LONGEST_UNSEEN_QUEUE)
     }
 }
 

@@ -35,6 +35,7 @@ impl Consensus {
     pub fn look(&mut self, samples: &[LinkSample], now: Duration) {
         if self.timing.straggler_wait == StragglerWait::Auto {
             self.detector.patience = self.stakes().patience_with_silence();
+            self.detector.rack_patience = self.patience_with_racks(samples);
         }
         self.detector.lockstep_patience = self.lockstep_patience();
         let findings = self.detector.look(samples, now);
@@ -102,6 +103,22 @@ impl Consensus {
         for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {
             self.send(rank, Body::Heartbeat(heartbeat.clone()));
         }
+    }
+
+    /// A sudden queue on an uplink silences a whole rack before TCP has measured it. Its sign is that
+    /// another member of a watched one's rack does not acknowledge either.
+    fn patience_with_racks(&self, samples: &[LinkSample]) -> Duration {
+        let rack_of = |rank: usize| &self.view.members[rank].worker.rack;
+        let watched = || self.detector.group().into_iter().flat_map(Group::ranks);
+        let is_sign = |&rank: &usize| {
+            self.rank().is_some_and(|ours| rack_of(ours) != rack_of(rank))
+                && watched().any(|other| other != rank && rack_of(other) == rack_of(rank))
+        };
+        let unanswered = samples.iter().filter(|sample| sample.awaits_ack);
+        let signs = unanswered.filter_map(|sample| self.view.rank_of(sample.peer)).filter(is_sign);
+        let size =
+            |rank| self.view.members.iter().filter(|it| it.worker.rack == *rack_of(rank)).count();
+        signs.map(size).max().map_or(Duration::ZERO, |size| self.stakes().patience_with_rack(size))
     }
 
     fn confirmed_overdue(&self) -> MemberSet {

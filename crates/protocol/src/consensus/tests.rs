@@ -268,6 +268,7 @@ fn overload_does_not_prolong_the_patience_of_a_run_in_lockstep() {
                     worst_silent_for: silent_for,
                     round_trip,
                     is_lossy,
+                    awaits_ack: false,
                 }],
                 now,
             );

@@ -54,6 +54,8 @@ pub struct LinkSample {
     pub round_trip: Duration,
     /// Many of our recent packets were lost, though others arrived.
     pub is_lossy: bool,
+    /// Some of what we sent has yet to be acknowledged. It is read only while some link is quiet.
+    pub awaits_ack: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,6 +83,8 @@ pub struct Findings {
 pub struct Detector {
     /// A shorter silence costs the ring less than the member's absence would.
     pub patience: Duration,
+    /// The same while a watched member may be silent with its whole rack. Only a stepping ring waits for this.
+    pub rack_patience: Duration,
     /// Overload excuses no silence beyond this.
     pub lockstep_patience: Option<Duration>,
     heartbeat_timeout: Duration,
@@ -106,6 +110,7 @@ impl Detector {
     pub fn new(heartbeat_timeout: Duration, now: Duration) -> Self {
         Self {
             patience: Duration::ZERO,
+            rack_patience: Duration::ZERO,
             lockstep_patience: None,
             heartbeat_timeout,
             links: BTreeMap::new(),
@@ -195,7 +200,8 @@ impl Detector {
         let most = self.lockstep_patience.map_or(f64::MAX, |it| it.div_duration_f64(limit));
         let overload = most.min(self.overload.stretch().into());
         let (before, mut silent, mut delay) = (std::mem::take(&mut self.links), vec![], own_delay);
-        for &LinkSample { peer, silent_for, worst_silent_for, round_trip, is_lossy } in samples {
+        for &LinkSample { peer, silent_for, worst_silent_for, round_trip, is_lossy, .. } in samples
+        {
             let last = before.get(&peer).copied().unwrap_or_default();
             let lasted = silent_for.min(last.lasted + ran_for);
             let worst_lasted = worst_silent_for.min(last.worst_lasted + ran_for);
@@ -264,7 +270,8 @@ impl Detector {
         let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
         let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
         let timeout = self.timeout().max(jitter::LEAST_TIMEOUT * self.overload.stretch().pow(2));
-        let limit = |excused| self.patience.max(timeout + excused);
+        let of_rack = if self.is_changing_view { Duration::ZERO } else { self.rack_patience };
+        let limit = |excused| self.patience.max(of_rack).max(timeout + excused);
         let is_late = |link: &Silence| link.excused.is_some_and(|it| link.lasted >= limit(it));
         let late = group.watched().filter(|(_, peer, _)| self.links.get(peer).is_some_and(is_late));
         late.map(|(rank, ..)| rank).collect()

@@ -43,6 +43,7 @@ impl Watcher {
             worst_silent_for: self.now - self.heard[rank] + self.ping_age,
             round_trip: self.round_trip,
             is_lossy: self.lossy.contains(&rank),
+            awaits_ack: false,
         });
         self.detector.look(&samples, self.now)
     }

@@ -281,6 +281,8 @@ impl<L: Listen> Links<L> {
             let busy = links.filter(|link| link.carries_chunks.load(Relaxed));
             busy.map(|link| link.meter.longest_round_trip()).max().unwrap_or_default()
         });
+        let mut all = self.peers.values().flatten().map(|watched| &watched.link);
+        let is_any_quiet = all.any(|link| link.is_open() && link.silent_for() >= read_after);
         let sample = |links: &Vec<Watched>| {
             let open = links.iter().map(|watched| &watched.link).filter(|link| link.is_open());
             let silences = open.map(|link| (link.silent_for(), link));
@@ -291,7 +293,15 @@ impl<L: Listen> Links<L> {
                 false => link.meter.longest_round_trip().max(*busy_round_trip),
             };
             let is_lossy = links.iter().any(|watched| watched.link.meter.is_lossy());
-            Some(LinkSample { peer: link.peer, silent_for, worst_silent_for, round_trip, is_lossy })
+            let awaits_ack = is_any_quiet && links.iter().any(|it| it.link.meter.awaits_ack());
+            Some(LinkSample {
+                peer: link.peer,
+                silent_for,
+                worst_silent_for,
+                round_trip,
+                is_lossy,
+                awaits_ack,
+            })
         };
         self.peers.values().filter_map(sample).collect()
     }

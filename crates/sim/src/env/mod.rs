@@ -255,6 +255,7 @@ impl Env {
             worst_silent_for: silent_for,
             round_trip: Duration::ZERO,
             is_lossy: false,
+            awaits_ack: false,
         }
     }
 

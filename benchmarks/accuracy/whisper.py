@@ -28,7 +28,7 @@ class Course:
     values: int = 0
     losses: dict[int, float] = field(default_factory=dict)
     compressions: dict[int, float] = field(default_factory=dict)
-    """Of the log's writer, in each step that follows one which it wrote too."""
+    """At least so much, by the bytes of the log's writer, in each step but its first."""
     held_out: list[tuple[float, float]] = field(default_factory=list)
     """Each evaluation's loss and word error rate."""
     _sent: dict[str, tuple[int, int]] = field(default_factory=dict)
@@ -52,7 +52,9 @@ class Course:
             last, before = self._sent.get(writer, (None, 0))
             self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
             if last == step - 1:
-                float32_bytes = 2 * (workers - 1) / workers * 4 * self.values
+                # A late member is not among the step's workers, but its sum still passes through it.
+                members = max(workers, WORKERS - 1)
+                float32_bytes = 2 * (members - 1) / members * 4 * self.values
                 self.compressions[step] = float32_bytes / (sent - before)
 
 

@@ -29,7 +29,7 @@ Each row is one change to the rule alone.
 - **Stars** halve the error, but gain no more than the holdback. They cost a tenth of a bit that 16x does not have, and a new plan. We did not build them, so their sockets and incast are unchecked.
 - **Shrinking alone** has the least error in a step, and trains worst. `recent` returns the shrunk part within a few steps, which takes the damping out of momentum.
 - **An account in units of each step** is bounded by construction. But what it takes from large steps it returns to small ones at their size, so the raw residual drifts wherever size and direction go together.
-  On the gate's text it had 900 times a step's energy, against 6.
+  On the gate's text it had 900 times a step's energy, against 6, even though that run turned it down beside a large residual.
 - **A third account in raw units** gains nothing over using the residual, which on steady steps holds little else.
 - **A filter after the sum**, in the optimizer, would need a buffer in every replica, checkpoint and state transfer, and would not serve `join`. We did not build it.
 
@@ -75,6 +75,22 @@ These changed nothing beyond the standard errors, on speech, text or spikes: `a 
 - **Steady tasks are won back.** Speech is better than with the old codec, text is 0.09 ± 0.07 worse, and SGD at its noise floor has under a third of the old gap.
 - **Steps beside a large residual have no holdback**, and show the rule's own gap: 0.3% with buckets or spikes on text, and 0.4 to 0.5% for the smaller of two tasks.
   The old codec spent two to four times the bytes on buckets and on two tasks.
+- **The gate's three rows on 8 members pass**, at -0.07%, -0.21% and -0.16% on ten seeds. Its other rows were not run, for lack of CPU.
 - **The model had promised less.** It ran text at a rate of 0.007, which I took for float32's best. Tuned through `Job`, the best is 0.005 for most text tasks, and a lower rate shows more of the gap.
 
-What is left to try is for those steps. Stars would lower their error whatever the residual holds. A holdback in units of each step would work beside any residual, if its drift could be bounded.
+The runs used the codec of 607da2ed, and Whisper at 16x that of a2ef0727. Whisper's driver first reported one step at 12x, whose bytes were the usual ones: it had taken the step's two punctual workers for the ring's size.
+We asked for a GPU six times and got none, so `Job` has still not met one.
+
+## What is left
+
+I went back to the model for two of those tasks, at the rate of 0.005, on two or three seeds:
+
+| | spikes of 30 times | two optimizers: the smaller |
+|---|--:|--:|
+| the rule alone | 0.22 | 0.35 |
+| as built | 0.21 | 0.59 |
+| as built, on stars of 4 | 0.25 | 0.43 |
+| a holdback in units of each step, from step 101 | -0.02 | 0.32 |
+
+So the holdback as built *costs* the smaller of two tasks 0.1 to 0.25%, since only the larger one gets its gain. `tuning={"shrink": 0}` should avoid that, but was not run through `Job`.
+The holdback in units of each step works beside any residual, and is the best lead. It needs a third account at the owner, and a bound on the raw residual's drift, which I did not find.

@@ -52,7 +52,7 @@ class Course:
             last, before = self._sent.get(writer, (None, 0))
             self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
             if last == step - 1:
-                # A late member is not among the step's workers, but its sum still passes through it.
+                # A late member is not among the step's workers, but it is still in the ring.
                 members = max(workers, WORKERS - 1)
                 float32_bytes = 2 * (members - 1) / members * 4 * self.values
                 self.compressions[step] = float32_bytes / (sent - before)

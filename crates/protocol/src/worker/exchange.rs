@@ -351,24 +351,29 @@ impl<B: Backend> Reduction<B> {
         }
         // That member will stop the ring once it has seen this result, and must not be stopped sooner.
         // If it is lost instead, we must not be found ready. A mixed result decodes to anything.
-        let held = finished.run.result(HELD_CHUNK);
-        let is_mixed = || held.and_then(Frame::split).is_some_and(|(roll, _)| roll.is_mixed());
-        if finished.refusal.is_none() && backend.is_spoilt() && !is_mixed() {
+        let held = finished.run.result(HELD_CHUNK).and_then(Frame::split);
+        let (roll, _) = held.expect("it was checked when it came");
+        if finished.refusal.is_none() && backend.is_spoilt() && !roll.is_mixed() {
             self.running = Some(finished);
             return None;
         }
-        if held.and_then(Frame::split).is_some_and(|(roll, _)| consensus.restart_if_empty(&roll)) {
+        if consensus.restart_if_empty(&roll) {
             outbox.push(Output::DropChunks);
             return None;
         }
-        Some(self.become_ready(finished, at, &*backend))
+        Some(self.become_ready(finished, roll, at, &*backend))
     }
 
-    fn become_ready(&mut self, finished: Running, at: Position, backend: &B) -> Summary {
+    fn become_ready(
+        &mut self,
+        finished: Running,
+        roll: Roll,
+        at: Position,
+        backend: &B,
+    ) -> Summary {
         let Running { attempt, run, digests, refusal, non_finite, .. } = finished;
         let membership = self.membership.clone().expect("only a member runs");
         let results = run.into_results();
-        let (roll, _) = results[HELD_CHUNK].split().expect("it was checked when it came");
         let (sums, summary) = backend.measure(at.step);
         let (state_digest, flushed, epoch) =
             (backend.state_digest(), backend.is_flush(at), backend.epoch());

@@ -79,5 +79,5 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
 - A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
 - A leaver that misses the view which lets it go, until all the other members of its last ring have gone too, takes the job for ended. It writes its residual off aloud. That was seen once in about 1,000 leaves amid crashes.
-- Two of about 12,000 new seeds in each of the simulator's families fail, and do so at 366eaa30 too. In 17180376314 a restart needs a copy that its only fellow, a leaver, cannot give. In 12885411456, in lockstep, a member writes over a view that never took effect. Neither has been traced further.
+- [Two new seeds fail in the simulator](bugs/two-new-seeds-fail-in-the-simulator.md), as they do at 366eaa30.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

@@ -78,6 +78,12 @@ fn a_change_of_members_does_not_put_off_the_flush_of_a_ring_that_all_leave() {
     assert_eq!(sweep(71000067..71000068, None, 1, 1).1, []);
 }
 
+/// One member begins to leave in a round that skips it, and the others just after that round.
+#[test]
+fn a_ring_that_all_leave_asks_for_its_flush_in_its_first_round() {
+    assert_eq!(sweep(17179869480..17179869481, None, 1, 1).1, []);
+}
+
 /// The only member that has the last step dies while the other is still fetching it.
 #[test]
 fn a_member_gives_up_once_all_that_had_the_last_step_are_dead() {

@@ -79,7 +79,7 @@ These changed nothing beyond the standard errors, on speech, text or spikes: `a 
 - **The model had promised less.** It ran text at a rate of 0.007, which I took for float32's best. Tuned through `Job`, the best is 0.005 for most text tasks, and a lower rate shows more of the gap.
 
 The runs used the codec of 607da2ed, and Whisper at 16x that of a2ef0727. Whisper's driver first reported one step at 12x, whose bytes were the usual ones: it had taken the step's two punctual workers for the ring's size.
-We asked for a GPU six times and got none, so `Job` has still not met one.
+We asked for a GPU seven times and got none, so `Job` has still not met one.
 
 ## What is left
 

@@ -33,7 +33,6 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
-| [a sudden queue](bugs/a-sudden-queue-costs-a-view-change.md) | A rack's uplink that slows tenfold can cost a view change and one repeated step | promise | caused by a fix | **open**: 4 of 29 runs of `test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named` failed |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
@@ -522,6 +521,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [the doctor counts one replica](bugs/the-doctor-counts-one-replica.md) | The doctor counts the memory of one replica, where a host has several | promise | new | **fixed**: `test_all_of_a_hosts_replicas_are_counted` |
 | [a checkpoint is exact before a drop is listed](bugs/a-dropped-residual-is-listed-late.md) | After a flush that dropped part of a residual, `state_dict()` says `exact` and `write_offs` has yet to list it | promise | new | **fixed**: `test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact` |
 | [unequal rows pass for a few blocks](bugs/unequal-rows-pass-for-a-few-blocks.md) | In a tensor of unequal rows, the return from one small step travels as float32 | promise | caused by a fix | **fixed**: `a_small_step_costs_a_tensor_of_unequal_rows_no_more_than_one_of_equal_rows` (since removed) |
+| [a sudden queue](bugs/a-sudden-queue-costs-a-view-change.md) | A rack's uplink that slows tenfold can cost a view change and one repeated step | promise | caused by a fix | **fixed**: A ring waits up to 2 s while a whole rack seems silent. The simulator does not cover it. `test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named` |
 | [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **fixed**: No item is compared. `test_items_may_be_augmented_in_another_way_on_each_machine_and_in_each_launch` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |

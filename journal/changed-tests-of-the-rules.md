@@ -53,3 +53,12 @@ Tests that only gained an upgrade step, such as `ids=` or `RINGSUM_JOB`, and exp
 - The lab allows no sum for an absent tensor after a spike, and at most three empty steps in a row while a member is late. Its run of signals and forks has no second try.
 - The simulator follows inherited tokens and the owed sum, and refuses the write-off of a leaver that was told it was clear.
 - Leavers that end the job must raise. A pause near an evaluation must lose no residual. A launch must have each rank's part. etcd must hide racks, addresses and the roster.
+
+## Changed after that review
+
+| test | change | checked by someone else |
+|---|---|---|
+| the lab's runs that stall a trainer | They no longer have all workers abstain at once, since such a step now waits for the stalled one. | Yes: it narrows those runs. |
+| `test_a_worker_that_was_away_replays_the_notes_and_the_skipped_of_each_round` | Its last round has one gradient, for the same reason. With none it waited `step_timeout`. | No |
+| the planted bug in `recount_leavers` | No seed catches it any more, so a bug in the last leavers' request for a flush takes its place. | No |
+| the tests' `Job` scripts, and the promises' | They accept `steps`, since they extend finished jobs on other numbers of workers. | No |

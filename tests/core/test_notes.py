@@ -126,7 +126,7 @@ def test_a_worker_that_was_away_replays_the_notes_and_the_skipped_of_each_round(
     rounds = [
         [(b"a", gradient(SHAPES, 1)), (b"b", None)],
         [(b"c", NAN), (b"d", None)],
-        [(large, None), (None, None)],
+        [(large, None), (None, gradient(SHAPES, 2))],
     ]
     seen = [job.each(range(2), lambda i, r=r: record(say(present[i], *r[i])))[0] for r in rounds]
     assert [kind for kind, *_ in seen] == [ringsum.Step, ringsum.BadInput, ringsum.Step]

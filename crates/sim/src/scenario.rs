@@ -233,7 +233,9 @@ impl Scenario {
                 },
             },
             latency: milliseconds(rng.within(20..=200) as u64) / workers.max(4) as u32,
-            store_timeout: milliseconds(rng.within(50..=300) as u64),
+            store_timeout: milliseconds(rng.within(50..=300) as u64)
+                * if script.has_slow_store { 10 } else { 1 },
+            patience: script.is_lockstep.then_some(milliseconds(3_000)),
             straggler: script.skips.then_some(workers - 1),
             harms: Vec::new(),
             fault_count: 0,

@@ -6,6 +6,7 @@
 //! a dial across a cut is refused. With `widening`,
 //! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
 //! With `patient`, `heartbeat_timeout` is 3 s. With `auto`, that is the `straggler_wait`.
+//! With `lockstep`, the patience is 3 s. With `slow-store`, a call to the store may take 3 s to fail.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
@@ -68,6 +69,8 @@ pub struct Script {
     pub(crate) widens: bool,
     pub(crate) is_patient: bool,
     pub(crate) is_one_machine: bool,
+    pub(crate) is_lockstep: bool,
+    pub(crate) has_slow_store: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -241,6 +244,7 @@ impl Script {
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
     let known = ["skipping", "auto", "no-model", "refusing", "widening", "one-machine", "patient"];
+    let known = [&known[..], &["lockstep", "slow-store"]].concat();
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: options.contains(&"skipping"),
@@ -250,6 +254,8 @@ fn header(words: &[&str]) -> Option<Script> {
         widens: options.contains(&"widening"),
         is_one_machine: options.contains(&"one-machine"),
         is_patient: options.contains(&"patient"),
+        is_lockstep: options.contains(&"lockstep"),
+        has_slow_store: options.contains(&"slow-store"),
         lines: Vec::new(),
     })
 }

@@ -172,6 +172,12 @@ fn a_member_that_closes_in_debt_is_not_said_to_have_a_bad_network() {
     assert_eq!(sweep(12886011228..12886011229, None, 1, 1).1, []);
 }
 
+/// It has computed other bits, and the others have ended before the store answers it.
+#[test]
+fn the_worker_that_a_run_in_lockstep_has_lost_writes_no_view() {
+    assert_eq!(sweep(12885411456..12885411457, None, 1, 1).1, []);
+}
+
 /// It hangs just after a joiner has had its copy, and two more hang in the next step.
 #[test]
 fn a_small_ring_skips_a_hung_trainer_that_has_lately_been_a_donor() {

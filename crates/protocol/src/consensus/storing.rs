@@ -91,7 +91,9 @@ impl Consensus {
     /// Call it again for as long as that holds.
     pub fn take_over(&mut self, candidate: Candidate) {
         assert!(self.rank().is_none() && self.view.is_short());
-        if self.store_call.is_none() && self.position.round == self.view.start.round {
+        let has_its_model = self.position.round == self.view.start.round;
+        // In lockstep a short ring is the run's end, and we are the one that it names.
+        if self.store_call.is_none() && has_its_model && !self.view.is_lockstep {
             let asked_in = self.view.ring;
             self.store_call = Some(StoreCall::ReadToTakeOver { asked_in, candidate });
             self.outputs.push_back(Output::ReadStore);

@@ -60,5 +60,5 @@ Tests that only gained an upgrade step, such as `ids=` or `RINGSUM_JOB`, and exp
 |---|---|---|
 | the lab's runs that stall a trainer | They no longer have all workers abstain at once, since such a step now waits for the stalled one. | Yes: it narrows those runs. |
 | `test_a_worker_that_was_away_replays_the_notes_and_the_skipped_of_each_round` | Its last round has one gradient, for the same reason. With none it waited `step_timeout`. | No |
-| the planted bug in `recount_leavers` | No seed catches it any more, so a bug in the last leavers' request for a flush takes its place. | No |
+| the planted bug in `recount_leavers` | No seed catches it any more, so a bug in the last leavers' request for a flush takes its place. A unit test now catches it, and its opposite. | No |
 | the tests' `Job` scripts, and the promises' | They accept `steps`, since they extend finished jobs on other numbers of workers. | No |

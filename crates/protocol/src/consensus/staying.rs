@@ -142,3 +142,40 @@ impl Consensus {
         (1..self.view.quorum.min_workers).contains(&stayers)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::consensus::Timing;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::view::{Quorum, RingId};
+
+    /// The last vote counted three leavers of five, we among them. Then a view keeps so many.
+    fn is_needed_among(members: usize) -> bool {
+        let founder = |id| candidate(&format!("w{id}"), id, &[]).worker.into();
+        let founders = Vec::from_iter((0..5).map(founder));
+        let first = bootstrap(&founders, Quorum { workers: 5, min_workers: 3 }, 0);
+        let mut next = View { ring: RingId { number: 2, nonce: 0 }, ..first.clone() };
+        next.members.truncate(members);
+        let timing = Timing {
+            heartbeat_timeout: Duration::from_secs(3),
+            step_timeout: Duration::MAX,
+            straggler_wait: crate::StragglerWait::Forever,
+        };
+        let me = founders[0].worker.clone();
+        let mut leaver = Consensus::new(me, timing, Arc::new(first), Duration::ZERO);
+        leaver.leave(Duration::MAX);
+        leaver.stay.leavers = Some(3);
+        leaver.offer(Arc::new(next), Duration::ZERO);
+        leaver.is_needed()
+    }
+
+    #[test]
+    fn a_count_of_leavers_holds_for_as_long_as_the_members_are_the_same() {
+        assert!(is_needed_among(5), "two would stay");
+        assert!(!is_needed_among(4), "the one that went may have been a leaver");
+    }
+}

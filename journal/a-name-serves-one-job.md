@@ -11,7 +11,7 @@ And a finished `Job` [was judged again](bugs/a-finished-jobs-rerun-fails.md) und
 
 ## 1. A worker finishes a job once in each start
 
-A worker that has made a step *finishes* its job when it closes its ring, leaves, lets go of a healthy ring, or ends with it open. It then writes a *mark* in the store, under a key of its own, with a digest of its *start*.
+A worker that [has been given a step](bugs/an-interrupted-join-spends-the-name.md) *finishes* its job when it closes its ring, leaves, lets go of a healthy ring, or ends with it open. It then writes a *mark* in the store, under a key of its own, with a digest of its *start*.
 `join` reads that key, and refuses a worker whose start has finished this name. So a script or shell with two jobs under one name fails in its first run, with no fault. One that has passed has a name for each job, and no restart can enter the wrong one.
 
 - **The start** is what a launcher states: the generation, the counts of restarts and requeues, Slurm's job, the `srun` or `mpirun` that started all workers, and each start of a worker by `ringsum run` or torchrun.

@@ -15,7 +15,9 @@ import numpy as np
 import pytest
 import ringsum
 import threaded_job
+from ringsum import _core
 from ringsum.core import joining
+from ringsum.core.errors import NameSpent
 from ringsum.core.state import Access
 from support import Interrupt, Interruption, until
 from threaded_job import Job, Tensors, gradient, norm_of
@@ -131,6 +133,74 @@ def test_a_join_that_is_interrupted_raises_the_interrupt_and_can_be_made_again(j
         if not interruption.has_struck:
             break
     assert point > 100
+
+
+def test_a_late_join_that_is_interrupted_as_it_gets_its_ring_has_finished_nothing(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A signal in the native call's last moments is handled before its result has a name."""
+    stayer, is_done = job.join("w0", SHAPES, workers=1, stateless=True), threading.Event()
+    stayer.allreduce(filled(1))
+    stepping = job.start(until, lambda: stayer.allreduce(filled(1)) and is_done.is_set())
+    join, make = (
+        partial(job.join, "w1", SHAPES, workers=1, stateless=True, rejoin=False),
+        _core.Ring,
+    )
+    try:
+        with monkeypatch.context() as patch, pytest.raises(Interrupt):
+            patch.setattr(_core, "Ring", lambda *args: make(*args) and Interruption(0).strike())
+            join()
+        assert join().next_step
+    finally:
+        is_done.set()
+    stepping.result()
+
+
+@pytest.mark.parametrize("end", ["drop", "close"])
+def test_a_late_joiner_that_was_given_no_step_has_finished_nothing(job: Job, end: str) -> None:
+    stayer, is_done = job.join("w0", SHAPES, workers=1, stateless=True), threading.Event()
+    stayer.allreduce(filled(1))
+    stepping = job.start(until, lambda: stayer.allreduce(filled(1)) and is_done.is_set())
+    try:
+        for _ in range(2):
+            job.forget(ring := job.join("w1", SHAPES, workers=1, stateless=True, rejoin=False))
+            assert ring.next_step
+            if end == "close":
+                ring.close()
+            del ring
+            gc.collect()
+    finally:
+        is_done.set()
+    stepping.result()
+
+
+@pytest.mark.parametrize("end", [ringsum.Ring.close, ringsum.Ring.leave], ids=["close", "leave"])
+def test_an_end_that_is_interrupted_at_any_point_and_made_again_finishes_the_job(
+    job: Job, end: Callable[[ringsum.Ring], object]
+) -> None:
+    for point in itertools.count():
+        join = partial(job.join, "w0", SHAPES, workers=1, job=f"job {point}", rejoin=False)
+        (ring := join()).allreduce(filled(1))
+        with (interruption := Interruption(point)):
+            end(ring)
+        end(ring)
+        with pytest.raises(NameSpent):
+            join()
+        if not interruption.has_struck:
+            break
+    assert point > 3
+
+
+def test_a_leave_that_is_cut_short_has_finished_nothing(job: Job) -> None:
+    settings = {"stateless": True, "rejoin": False, "min_workers": 1}
+    stayer, leaver = rings = job.found(2, **settings)
+    job.step(rings)
+    leaver.cancel()
+    with pytest.raises(ringsum.Cancelled):
+        leaver.leave()
+    tensors, back = gradient(stayer.shapes, 0), job.start(job.join, "w1", workers=2, **settings)
+    until(lambda: stayer.allreduce(tensors) and back.done())
+    assert back.result().next_step
 
 
 def test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual(

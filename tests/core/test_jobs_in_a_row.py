@@ -45,6 +45,8 @@ def train(fold):
             sys.exit(int(code))
         if (how, rank) == ("leaves", "2"):
             os.getenv("DROPS") or ring.leave()
+            if os.getenv("CTRL_C"):
+                raise KeyboardInterrupt
             return sys.exit(143) if os.getenv("PREEMPTED") else None
         if (fold, rank) == (100, "2") and os.getenv("DIES"):
             os._exit(9)
@@ -166,7 +168,12 @@ def test_so_may_a_forked_worker_that_raises(start_shell):
 
 @pytest.mark.parametrize(
     ("first", "again"),
-    [("PREEMPTED=1", ""), ("", "RINGSUM_REJOIN=1"), ("", "RINGSUM_RESTART_COUNT=1")],
+    [
+        ("PREEMPTED=1", ""),
+        ("CTRL_C=1", ""),
+        ("", "RINGSUM_REJOIN=1"),
+        ("", "RINGSUM_RESTART_COUNT=1"),
+    ],
 )
 def test_a_leaver_returns_if_it_exited_with_an_error_or_says_so(start_shell, first, again):
     for rank in range(2):

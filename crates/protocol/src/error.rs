@@ -28,6 +28,9 @@ pub enum Error {
     /// This worker could not get into the job.
     #[error("{0}")]
     Join(String),
+    /// This launch has finished a job of that name.
+    #[error("{0}")]
+    NameSpent(String),
     /// The job that we were joining ended meanwhile. A new one may be forming.
     #[error("no member of the job answers any more")]
     JobGone,

@@ -14,6 +14,7 @@ mod exceptions {
     pyo3::import_exception!(ringsum.core.errors, CollectiveTimeout);
     pyo3::import_exception!(ringsum.core.errors, Error);
     pyo3::import_exception!(ringsum.core.errors, JoinError);
+    pyo3::import_exception!(ringsum.core.errors, NameSpent);
     pyo3::import_exception!(ringsum.core.errors, OutcomeUnknown);
     pyo3::import_exception!(ringsum.core.errors, RingDead);
     pyo3::import_exception!(ringsum.core.errors, StaleGradient);
@@ -93,6 +94,7 @@ pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
         Error::RingDead(_) => exceptions::RingDead::new_err(message),
         Error::TooFarBehind(_) => exceptions::TooFarBehind::new_err(message),
         Error::Join(_) | Error::JobGone => exceptions::JoinError::new_err(message),
+        Error::NameSpent(_) => exceptions::NameSpent::new_err(message),
         Error::Caller(error) => match error.downcast_ref::<PyErr>() {
             Some(raised) => raised.clone_ref(py),
             None if error.is::<Cancelled>() => exceptions::Cancelled::new_err(message),

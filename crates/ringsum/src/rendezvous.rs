@@ -366,13 +366,13 @@ impl Driver<'_> {
                  generation {}. End this worker, or give it that RINGSUM_GENERATION if it is new",
                 self.config.launch.generation, other.name, theirs.generation
             )),
-            Refusal::Finished => self.refused(
-                "this launch has finished that job, and a name serves one job. Give each of a \
-                 script's jobs its own job=, and have a restart skip those that are done. To run it \
-                 again, give all workers a larger RINGSUM_GENERATION. To return to it, give \
-                 rejoin=True or RINGSUM_REJOIN=1"
-                    .to_owned(),
-            ),
+            Refusal::Finished => Error::NameSpent(format!(
+                "{} cannot join job '{}': this launch has finished that job, and a name serves one \
+                 job. Give each of a script's jobs its own job=, and have a restart skip those that \
+                 are done. To run it again, give all workers a larger RINGSUM_GENERATION. To return \
+                 to it, give rejoin=True or RINGSUM_REJOIN=1",
+                self.config.name, self.config.job
+            )),
             Refusal::Conflict(why) => self.refused(why),
         }
     }

@@ -86,6 +86,8 @@ def _close_at_exit() -> None:
     """A script that crashes leaves its residual for its restart. One that ends frees it."""
     crashed = hasattr(sys, "last_value")
     report_failure(getattr(sys, "last_value", None))
+    if crashed:  # After Ctrl-C, Python ends by that signal, and libc gives no handler an exit code.
+        _core.withdraw_marks()
     for handle in list(_open):
         if crashed:
             handle.detach()

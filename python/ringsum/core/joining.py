@@ -127,9 +127,8 @@ def join(
         is_spoilt = watched and (watched.is_half_written or (watched.has_loaded and not is_first))
         if watched and is_spoilt and (digest := watched.digest()) is not None:
             _overwritten.add(digest)
-        if type(error) is JoinError and "a name serves one job" in str(error):
+        if isinstance(error, NameSpent):
             logger.error("%s", error)  # Python prints no `SystemExit`.
-            raise NameSpent(str(error)) from None
         if type(error) is JoinError and "workers have arrived" in str(error):
             error.args = (f"{error}{launchers.origin_of(settings.job, settings.workers)}",)
         raise

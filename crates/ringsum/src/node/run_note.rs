@@ -47,7 +47,7 @@ impl Node {
     pub fn note_letting_go(&self) {
         let (run, round) = {
             let worker = &self.state.lock().worker;
-            if worker.failure().is_some() || worker.latest().round == 0 {
+            if worker.failure().is_some() {
                 return;
             }
             (worker.consensus().view().run, worker.latest().round)
@@ -58,8 +58,8 @@ impl Node {
         );
     }
 
-    /// A worker that has failed or ended closes nothing.
-    pub fn note_closing(&self, has_finished: bool) {
+    /// A worker that has failed or ended closes nothing. Unless it `can_finish`, its name still serves.
+    pub fn note_closing(&self, has_finished: bool, can_finish: bool) {
         let (view, round, commit, is_leaving) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
@@ -78,7 +78,7 @@ impl Node {
             finished::note_closed(&self.config, Closed { run, round });
         }
         self.tell_the_store(|node| async move {
-            if has_finished && has_stepped {
+            if has_finished && can_finish {
                 finished::mark(&node.config, &node.registry).await;
             }
             let Some(commit) = commit else { return };
@@ -89,7 +89,7 @@ impl Node {
             let close = |note: &mut RunNote| {
                 amend(note, node.me().incarnation, round);
                 note.add_commit(commit);
-                if is_the_end && has_stepped && !node.config.rejoins {
+                if is_the_end && can_finish && !node.config.rejoins {
                     note.finish(node.config.start, round);
                 }
             };

@@ -150,6 +150,7 @@ impl Ring {
             finishing: Mutex::new(None),
             runtime,
             is_cancelled,
+            can_finish: false.into(),
             saves: Mutex::new(saves),
         })
     }

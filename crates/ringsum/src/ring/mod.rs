@@ -56,6 +56,9 @@ pub struct Ring {
     appendix: Mutex<owed::Appendix>,
     runtime: Mutex<Option<Runtime>>,
     is_cancelled: AtomicBool,
+    /// Whether an end would finish the job: the caller has been given a round, and no call of its
+    /// to leave was cut short. A ring that `join` drops, or that never reaches the script, has none.
+    can_finish: AtomicBool,
     saves: Mutex<saves::Saves>,
 }
 
@@ -165,6 +168,9 @@ impl Ring {
         }
         let left = self.call(Goal::Leave { until, stays_until }, caller);
         let verdict = self.node.state.lock().worker.verdict_on_leaving();
+        if matches!(left, Err(Error::Caller(_))) {
+            self.can_finish.store(false, Relaxed);
+        }
         self.close();
         match left {
             Err(interrupt @ Error::Caller(_)) => Err(interrupt),
@@ -195,7 +201,7 @@ impl Ring {
     pub fn close_as(&self, finished: bool) {
         self.await_verdict(!finished);
         self.node.recorder.iter().for_each(|it| it.end(finished));
-        self.node.note_closing(finished);
+        self.node.note_closing(finished, self.can_finish.load(Relaxed));
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
             state.worker.failure().is_none()
@@ -378,7 +384,7 @@ impl Drop for Ring {
         match self.node.config.lockstep.is_some() && is_open {
             true => self.close(),
             false => {
-                if is_open {
+                if is_open && self.can_finish.load(Relaxed) {
                     self.node.note_letting_go();
                 }
                 self.detach();

@@ -1,5 +1,7 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
@@ -178,6 +180,7 @@ impl Ring {
 
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
+        self.can_finish.store(true, Relaxed);
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));

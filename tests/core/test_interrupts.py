@@ -150,7 +150,7 @@ def test_a_late_join_that_is_interrupted_as_it_gets_its_ring_has_finished_nothin
         with monkeypatch.context() as patch, pytest.raises(Interrupt):
             patch.setattr(_core, "Ring", lambda *args: make(*args) and Interruption(0).strike())
             join()
-        assert join().next_step
+        threaded_job.crash(join())
     finally:
         is_done.set()
     stepping.result()
@@ -198,9 +198,10 @@ def test_a_leave_that_is_cut_short_has_finished_nothing(job: Job) -> None:
     leaver.cancel()
     with pytest.raises(ringsum.Cancelled):
         leaver.leave()
-    tensors, back = gradient(stayer.shapes, 0), job.start(job.join, "w1", workers=2, **settings)
+    tensors = gradient(stayer.shapes, 0)
+    back = job.start(lambda: threaded_job.crash(job.join("w1", workers=2, **settings)))
     until(lambda: stayer.allreduce(tensors) and back.done())
-    assert back.result().next_step
+    back.result()
 
 
 def test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual(

@@ -1,5 +1,33 @@
 # Who writes off a stale debt, and when
 
+## Debts are now kept
+
+`ringsum.torch` no longer sets `stale_above`. The rest of this page describes that setting, which a script may still give.
+
+**How we knew.** The accuracy gate plants no spike, yet it wrote residuals off about ten times in 15 runs. I traced one worker's norms in its row for text with AdamW, on 8 workers and seed 100:
+
+| `0.down.weight` | steps 0 to 50 | step 200 | step 450 | step 500 |
+|---|--:|--:|--:|--:|
+| its largest gradient | 2.5 | 0.2 | 0.1 | 0.1 |
+| its residual | 6.0 | 5.8 | 5.7 | 0.2, written off |
+
+A model's first gradients are large and alike, and leave a debt of a few times their size. The gradient then falls 25-fold, as training goes well. Three tensors passed the limit so, and the two rows for speech had none.
+The rule did what it said. A fall and a spike look the same from the debt's side, and any other limit would only move the case.
+
+**Why it could go.** The write-off was made for flushes, which delivered the debt. Under PyTorch none does any more.
+
+**What keeping costs.** An owner holds nothing back in a tile whose residual has over 3.7 times its input's norm, so a debt that is kept switches [the holdback](two-accounts.md#the-holdback) off there for longer.
+That was already so for debts between 3.7 and 16 times. These are `python -m benchmarks.accuracy.jobs` under AdamW, on 8 workers and five seeds, as percent above float32's loss:
+
+| task | written off (607da2ed) | kept | a step's mean error |
+|---|--:|--:|--:|
+| spikes of 30 times | 0.29 ± 0.02 | 0.29 ± 0.02 | 0.38, then 0.39 |
+| spikes of 1e4 times | 0.30 ± 0.03 | 0.29 ± 0.01 | 0.33, then 0.39 |
+
+The traced run ended at 2.2567 with its write-offs and 2.2602 without, on one seed. I did not measure SGD at its noise floor after a huge spike, which needs the holdback most.
+
+A third account for frozen debts would keep both. It takes another float32 gradient on each worker and in each exact checkpoint, for values that no step will ever deliver, so I did not build it.
+
 ## The problem
 
 With [two accounts](two-accounts.md), a step repays at most what its own size allows. After a spike of 1e6 times, the residual is never repaid. No step is harmed, but float32 rounds
@@ -15,7 +43,7 @@ That state is gone, and the point was to keep it gone.
 | Mark the messages, as a discard does | Every other member then drops its residual a step later, as damage, and a view change must announce that. |
 | **Each worker compares its own residual with its own last 32 steps** | Chosen. Conservation is a sum over members, so they need not agree. Each logs its own loss. |
 
-The rule is in `crates/ringsum/src/backend/debts.rs`. It applies only with `stale_above`, which `ringsum.torch` sets to 16.
+The rule is in `crates/ringsum/src/backend/debts.rs`. It applies only with `stale_above`, which `ringsum.torch` used to set to 16.
 
 - An ordinary step writes a tensor's debt off if it has 16 times the norm of each of the last 32 steps. Rows that wait for a gradient are not counted, or a healthy table would be written off.
 - A flush cannot wait. The largest of 32 steps is then the spike itself, so it compares with their median. After a spike of 17 steps the median is the spike too, so it takes the largest of the last four if that is less.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from ringsum.core.widths import TRAINING_TUNING
 
 SHAPES = {"weight": (64, 256)}
 
@@ -15,7 +16,7 @@ def bytes_of_a_step(job, rings, factor=1.0):
 
 @pytest.mark.parametrize("steps", [1, 17])
 @pytest.mark.parametrize("size", [5, 1e6])
-def test_the_wrappers_tuning_writes_off_only_a_debt_far_above_the_steps(job, size, steps):
+def test_stale_above_writes_off_only_a_debt_far_above_the_steps(job, size, steps):
     rings = job.found(2, SHAPES, tuning={"stale_above": 16})
     for each in [1] * 10 + [size] * steps + [1] * 40:
         bytes_of_a_step(job, rings, each)
@@ -23,6 +24,27 @@ def test_the_wrappers_tuning_writes_off_only_a_debt_far_above_the_steps(job, siz
         expected = [(ring.name, 10 + steps + 32)] * (size > 16)
         assert [(lost.worker, lost.step) for lost in ring.write_offs] == expected
         assert np.abs(ring.residuals()["weight"]).max() < 100
+
+
+@pytest.mark.parametrize(
+    "sizes", [[40] * 5 + [1] * 60, [1] * 10 + [1e6] + [1] * 50], ids=["a fall", "a spike"]
+)
+def test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step(job, sizes):
+    rings, rng = job.found(3, SHAPES, bits=2, tuning=TRAINING_TUNING), np.random.default_rng(0)
+    put_off = np.zeros(SHAPES["weight"])
+    for number, size in enumerate(sizes):
+        if number % 45 == 12:
+            rings[0].request_owed_round()
+        given = np.float32(size) * rng.standard_normal((3, *SHAPES["weight"]), "f4")
+        pairs = zip(rings, given, strict=True)
+        step = job.each(pairs, lambda it: it[0].allreduce({"weight": it[1]}))[0]
+        if not step.is_owed:
+            error = given.sum(0, dtype=float) - step.sums["weight"]
+            assert np.sum(error**2) < np.sum(given.astype(float) ** 2)
+            put_off += error
+    kept = sum(ring.residuals()["weight"].astype(float) for ring in rings)
+    assert np.linalg.norm(put_off - kept) < 1e-4 * np.linalg.norm(put_off)
+    assert not any(ring.write_offs for ring in rings)
 
 
 def test_random_pruning_costs_little_more_than_the_entropy_of_its_mask(job):

@@ -35,7 +35,7 @@ class Drawn(Script):
     def make_model(self):
         self.draw = draw = Draw(self.seed)
         # Half of the draws keep every debt, so that each of their steps must conserve.
-        tuning = draw.tuning | ({"stale_above": "inf"} if self.seed % 2 else {})
+        tuning = draw.tuning | ({} if self.seed % 2 else {"stale_above": 16})
         self.options = {"bits": None, "tuning": tuning, "straggler_wait": "inf"}
         self.options |= {"exact_saves": True, "save_every": self.save_every}
         self.options |= {"loss_scale": [None, 1024.0][draw.dice.integers(2)]}

@@ -63,9 +63,7 @@ def test_only_a_step_that_an_optimizer_left_unapplied_is_written_off(job, wrap, 
                 optimizer.step()
             model.zero_grad()
         discards = [each.step for each in model.ring.write_offs if each.worker == "*"]
-        # The spike that was applied leaves a debt, which each worker writes off at the flush.
-        own = [each.worker for each in model.ring.write_offs if each.worker != "*"]
-        assert own == [f"w{rank}"] * (case == "another's spike")
+        assert len(discards) == len(model.ring.write_offs)
         return discards, model.last_step.flushed
 
     after = {"one after the other": [], "another's spike": [6], "before a flush": [11]}

@@ -27,6 +27,6 @@ def test_a_spike_that_comes_first_or_lasts_spoils_no_later_step(
             optimizer.zero_grad()
         return sizes[spike.stop :], model.ring.write_offs
 
-    for rank, (sizes, write_offs) in enumerate(job.each(range(WORKERS), train)):
+    for sizes, write_offs in job.each(range(WORKERS), train):
         assert max(sizes) < 2 * ((1 - zeros) / WORKERS) ** 0.5
-        assert [each.worker for each in write_offs] == [f"w{rank}"]
+        assert not write_offs

@@ -47,7 +47,9 @@ pub struct Settings {
     pub row_column_scales: bool,
     /// Whether eight steps of zeros are followed by one that delivers the residuals.
     pub drains: bool,
-    /// A residual with this many times the norm of its input is written off: see `docs/conservation.md`.
+    /// A residual with this many times the norm of its input is written off. That gains
+    /// the owners' holdback, which a large debt switches off. It is off since it loses gradients, in
+    /// healthy runs too. Turn it on for SGD with huge spikes. See `journal/stale-debts.md`.
     pub stale_above: f32,
 }
 

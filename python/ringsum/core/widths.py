@@ -23,9 +23,8 @@ RELATIVE_STEP_BITS = 3
 LION_TUNING = {"shrink": 0, "feedback": 0.2}
 """No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
 
-TRAINING_TUNING = {"stale_above": 16, "drains": False}
-"""For sums that an optimizer takes. A debt that its steps would never repay is written off, and no
-residual is delivered whole because the gradients are zero."""
+TRAINING_TUNING = {"drains": False}
+"""For sums that an optimizer takes: no residual is delivered because the gradients are zero."""
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}

@@ -1,8 +1,8 @@
 //! Finds the tensors whose residual lies so far above their steps that it will never be repaid.
 //!
 //! A step repays only a little of a debt that is far above it, as after a spike or a large fall.
-//! That debt harms no step, but float32 then loses later errors beside it. So in a job whose sums go
-//! to an optimizer, each worker writes its own off. See docs/conservation.md.
+//! That debt harms no step, but float32 then loses later errors beside it. In a job that has asked
+//! with `stale_above`, each worker writes its own off. See docs/conservation.md.
 
 use std::collections::VecDeque;
 

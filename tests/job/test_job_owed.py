@@ -102,6 +102,15 @@ def test_a_resume_from_an_exact_save_has_the_bits_of_an_unbroken_run(launch):
     assert "the checkpoint does not hold them" not in crew.output()
 
 
+@pytest.mark.parametrize("save_every", [999, 1000])
+def test_by_default_a_periodic_save_is_exact_if_a_thousand_steps_lie_between(launch, save_every):
+    options = Uneven.options | {"save_every": save_every}
+    crew = launch(variant(Uneven, options=options, steps=1002), 1).ends()
+    folder = Folder(crew.folder / "exp")
+    periodic = next(each for each in folder.log.last().kept if each.step == save_every)
+    assert bool(folder.tensors(periodic, "(owed)")[1]) == (save_every >= 1000)
+
+
 def test_a_pause_inside_an_evaluation_loses_no_residual(launch):
     class Scoring(Uneven):
         def add_tasks(self):

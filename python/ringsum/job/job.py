@@ -40,6 +40,8 @@ logger = logging.getLogger("ringsum")
 Loss = Callable[[Any], Tensor | tuple[Tensor, Any]]
 
 _TRAIN = "train"
+_STEPS_FOR_AN_EXACT_SAVE = 1000
+"""With so many between saves, their owed rounds take about 0.5% of a job's time."""
 _OURS = {"same_start", "repeats_work", "save_state", "load_state", "divisor", "cancel", "lockstep"}
 _OURS |= {"spare_tensors"}
 _FOR_JOIN = {"coordinator", "name", "rank", "workers", "bits", "exact", *Options.__optional_keys__}
@@ -58,6 +60,7 @@ class Job:
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
         save_every: Steps between checkpoints.
         exact_saves: Has every checkpoint hold what compression has put off, as a pause's does.
+            Each then costs a sum in float32. By default it is on unless `save_every` is under 1000.
         keep: How many of the newest checkpoints are kept, besides tagged ones and a few older.
         start_from: A dict of states that a script has saved, as a path or a function that returns
             it. It is loaded only while the folder has no checkpoint.
@@ -83,10 +86,7 @@ class Job:
         accept: Iterable[str] | None = (),
         seed: int = 0,
         save_every: int | None = 1000,
-        # Gains resumes that lose nothing: any other loses about one step's gradient, aloud. Off
-        # since each save then costs one sum in float32, and is a gradient larger. Turn it on if a
-        # resumed run must have the bits of an unbroken one. See journal/the-owed-sum.md.
-        exact_saves: bool = False,
+        exact_saves: bool | None = None,
         keep: int = 3,
         start_from: StartFrom | None = None,
         log: Destination | Sequence[Destination] | None = None,
@@ -142,9 +142,11 @@ class Job:
             check_declared(name, each)
         self._objects = own | dict(sorted(declared.items()))
         self._seed = whole("seed", seed, 0)
+        save_every = whole_or_none("save_every", save_every)
+        saves_seldom = save_every is None or save_every >= _STEPS_FOR_AN_EXACT_SAVE
         self._settings: dict[str, Any] = {
-            "save_every": whole_or_none("save_every", save_every),
-            "exact_saves": bool(exact_saves),
+            "save_every": save_every,
+            "exact_saves": saves_seldom if exact_saves is None else bool(exact_saves),
             "loss_scale": loss_scale and float(loss_scale),
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),

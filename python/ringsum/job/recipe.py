@@ -75,6 +75,7 @@ class Recipe:
         data, scored = self.catalogue.data, (task.catalogue for task in self.tasks.values())
         return {name: getattr(self, name) for name in names} | {
             "carry": self.carry,
+            "exact_saves": self.exact_saves,
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
             **{f"the data of {each.name}": _digest(each) for each in scored if each},

@@ -1,0 +1,35 @@
+"""What stock DDP does with its own error feedback at a resume, to compare with a write-off."""
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook as power
+
+
+def train_save_and_resume(rank, folder):
+    """As "Checkpointing of Communication Hooks" in PyTorch's manual: rank 0 saves, and all load."""
+    torch.set_num_threads(1)
+    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=2)
+    model = nn.parallel.DistributedDataParallel(nn.Linear(64, 64, bias=False))
+    state = power.PowerSGDState(None, start_powerSGD_iter=2)
+    model.register_comm_hook(state, power.powerSGD_hook)
+    torch.manual_seed(rank)
+    for _ in range(5):
+        model.zero_grad()
+        model(torch.randn(8, 64)).square().mean().backward()
+    if rank == 0:
+        torch.save({"state_dict": model.state_dict(), "comm_hook_state": state}, folder / "saved")
+    dist.barrier()
+    resumed = torch.load(folder / "saved", weights_only=False)["comm_hook_state"]
+    torch.save([state.error_dict[0], resumed.error_dict[0]], folder / f"errors{rank}")
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_stock_powersgd_loses_all_errors_but_rank_0s_at_a_resume_and_repeats_that_one(tmp_path):
+    torch.multiprocessing.spawn(train_save_and_resume, (tmp_path,), nprocs=2)
+    (first, first_resumed), (second, second_resumed) = (
+        torch.load(tmp_path / f"errors{rank}") for rank in range(2)
+    )
+    assert torch.equal(first_resumed, first) and torch.equal(second_resumed, first)
+    assert (second_resumed - second).norm() > second.norm() > 0

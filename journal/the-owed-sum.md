@@ -19,7 +19,7 @@ An **owed round** is a flush with no gradient, whose sum goes to no caller.
 2. It sums the residuals in float32, and leaves them zero, just as a flush does. Late members take part as they relay.
 3. Its sum, the **owed sum**, becomes part of the state that all members share, beside the codec's. A worker that was away gets it
    by replaying the round, and a newcomer with its copy of the model.
-4. In the next step that commits, each of that ring's N members adds 1/N of the owed sum to its residual. That ends it.
+4. In the next compressed step that commits, each of that ring's N members adds 1/N of the owed sum to its residual. That ends it.
 
 A checkpoint that is taken between 3 and 4 holds the owed sum, by tensor. **A load only puts it back into the shared state.** So the
 running job and a resumed one go on by the same code, and have the same bits.
@@ -56,9 +56,14 @@ A wrapper's ring makes the round at the end of `backward()`, or in `flush()`. It
 script's own count still agree, and `request_flush(n)` means the same step as before. The frameworks flush at the save itself, which
 removed all their code for foreseeing one.
 
-A script that keeps clearing unapplied gradients still gets steps in float32, which are flushes. The first would deliver the
-residuals, so they are written off before it. A first try agreed on that step by an extra round, which all workers had to make. It hung
-after Ctrl-C, when only one worker had seen a discard. The request now rides in the roll, as before.
+A script that keeps clearing unapplied gradients gets steps in float32, which are flushes. The first would deliver the residuals, and
+they used to be written off before it. Now an owed round comes first, and **no flush takes the owed sum**: a plain step leaves it
+alone, less the tensors that it discards, and another owed round adds to it. The first compressed step shares it out as usual.
+
+- A first try agreed on the plain step by an extra round, which all workers had to make. It hung after Ctrl-C, when only one worker had
+  seen a discard. The request now rides in the roll.
+- A resume among plain steps does need such a round. An ordinary one would share the owed sum out, and thirds do not add up to the same
+  bits. So that round is a refusal, which can ask for an owed round and commits nothing.
 
 ## What it gains
 
@@ -81,7 +86,14 @@ A `Job` of 8 workers was run at a thousandth of that job's size and rate: 1.2e6 
 
 That is 0.42 to 0.50%. With 256 workers a sum sends 14% more, which makes it 0.48 to 0.57%, and more once a step is nearer to its
 compute. The wire alone needs 7.7 s there, which is 0.5% of 1,000 steps of 1.53 s. The checkpoint is also a third larger under AdamW.
-So it is off by default.
+So it was off by default.
+
+That left the default resume losing about a step's gradient, to save half a percent. Now saves are exact unless `save_every` is under
+1,000. The rule reads only the script's arguments, so all workers and launches agree on it. A rule by measured time would give a
+resumed run other bits than an unbroken one.
+
+Stock DDP has no such choice. With PowerSGD, saved as PyTorch's manual shows, a resume drops every rank's error but rank 0's, and gives
+that one to all of them, in silence: `tests/pytorch/test_stock_feedback.py`.
 
 ## Limits
 
@@ -90,4 +102,5 @@ So it is off by default.
   17.5, 33 and 40 with one every 20. With no mean it stayed at 2. The likely cause is that sharing moves the owners' holdback to senders.
 - A `Job`'s pause makes its round only once its first save is confirmed. The two could overlap.
 - Each process of a replica hashes the whole owed sum in a save, and holds a whole one during a load.
+- The simulator's backend still shares the owed sum out in a flush. That conserves as well, but is not what the runtime does.
 - The fault lab balances owed sums through kills, pauses and leaves, but not through loads. The simulator covers those.

@@ -2,6 +2,15 @@
 
 **Fixed by [two accounts](../two-accounts.md): no step takes more than its own size allows. Only a flush that the caller asks for delivers a spike's error.** It was a known limit, which a check on real processes showed at a7a2fd91.
 
+**To save or stop without that,** a `join` script calls `ring.request_owed_round()`, or `ring.feed_optimizer()` once. That round delivers nothing, and the checkpoint holds the residuals' sum.
+docs/interface.md shows it, and no guide or example flushes into an optimizer. The test is `test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model`.
+
+**A flush that delivers cannot avoid it**, with two accounts or any other codec. By conservation its sum is the step's gradients plus all residuals, so its error *is* the residuals' sum. After a spike of norm *S* at *b* bits, that has
+a norm of at least *S*/2^*b*, less what later steps have repaid. A step of norm *s* whose error stays within *c·s* repays at most *c·s*. So *n* steps later the flush's error is at least *S*/2^*b* − *n·c·s*.
+Only a write-off, or not delivering, gets below that.
+
+The rest of this page is about the earlier codec.
+
 **How it showed.** After a spike of 1e6 in a tensor's first step, or for five steps, a later step's error was 7e5 times its sum. After one of 100 times, a restarted worker brought a second such step.
 
 **Cause.** From its fifth step a rise counted as usual, and was quantized. A flush then took its error back at once, in silence.

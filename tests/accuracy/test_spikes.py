@@ -168,7 +168,9 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_costs_no_more_bytes(j
 
 @pytest.mark.parametrize("away", [{"step_timeout": 1}, {"straggler_wait": 0.2}])
 def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
-    rings = job.found(4, SHAPES, tuning=TRAINING_TUNING, min_workers=3, **away)
+    rings = job.found(
+        4, SHAPES, tuning=TRAINING_TUNING | {"stale_above": 16}, min_workers=3, **away
+    )
 
     def largest_sum(rings, size):
         def allreduce(ring):
@@ -186,3 +188,18 @@ def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
     lost = [[(it.worker, it.step) for it in ring.write_offs] for ring in rings]
     assert lost[:3] == [[(ring.name, 33)] for ring in rings[:3]]
     assert [worker for worker, _ in lost[3]] == ["w3"]
+
+
+def test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model(job):
+    training = Training(job)
+    training.step(1e6)
+    kept = sum(total([ring.residuals()]) for ring in training.rings)
+    training.rings[0].feed_optimizer()
+    training.rings[0].request_flush()
+    for _ in range(2):
+        assert training.step() < 2 * training.usual_error
+    step = job.each(training.rings, lambda ring: ring.begin().finish())[0]
+    state = training.rings[0].state_dict()
+    assert step.is_owed and not total([step.sums]).any() and state["exact"]
+    owed = total([{name: state["owed"].get(name, np.zeros(SHAPES[name])) for name in SHAPES}])
+    assert np.linalg.norm(owed - kept) < 1e-3 * np.linalg.norm(kept)

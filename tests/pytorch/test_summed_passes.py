@@ -331,4 +331,48 @@ def test_the_first_plain_step_of_a_script_that_keeps_discarding_gets_no_residual
         model.zero_grad()
         if flushes:
             model.flush()
-    assert min(errors[:5]) > 0.01 and max(errors[5:]) < 1e-6 and model.ring.write_offs
+    assert min(errors[:5]) > 0.01 and max(errors[5:]) < 1e-6
+
+
+def discarding_for_a_while(wrap, rank, workers, saved=None, **settings):
+    """One layer's gradient is cleared in steps 2 to 4. Gives the other's errors, and the states."""
+    kept, cleared = module = nn.ModuleList(nn.Linear(WIDTH, WIDTH, bias=False) for _ in range(2))
+    for each in module:
+        nn.init.eye_(each.weight)
+    optimizers = [torch.optim.SGD(each.parameters(), 0, momentum=0.5) for each in module]
+    model, errors, saves = wrap(module, optimizers, rank, workers, **settings), {}, {}
+    if saved:
+        model.ringsum_state.load_state_dict(saved)
+    for step in model.steps(42):
+        inputs = batch(step * workers + rank)
+        loss = (kept(inputs) + cleared(inputs)).square().mean()
+        (exact,) = torch.autograd.grad(loss, kept.weight, retain_graph=True)
+        loss.backward()
+        errors[step] = exact.double() - kept.weight.grad
+        for optimizer in optimizers[: 1 if 2 <= step < 5 else 2]:
+            optimizer.step()
+        model.zero_grad()
+        saves[model.step] = model.ringsum_state.state_dict()
+    model.flush()
+    return errors, saves, model.ring.state_dict()["owed"]
+
+
+def test_a_script_that_keeps_discarding_keeps_the_residuals_of_what_it_applies(job, wrap):
+    runs = job.each(range(3), lambda rank: discarding_for_a_while(wrap, rank, 3))
+    errors = [sum(run[0][step] for run in runs) for step in range(42)]
+    is_plain = [float(each.norm()) < 1e-4 * float(errors[0].norm()) for each in errors]
+    assert all(is_plain[6:30]) and not is_plain[-1]
+    owed = torch.from_numpy(runs[0][2][min(runs[0][2])])
+    assert (sum(errors) - owed).norm() < 1e-4 * owed.norm()
+
+    discarded = runs[0][1][10]["codec"][1][max(runs[0][2])]
+    assert not discarded.any()
+
+
+@pytest.mark.parametrize("step", [5, 10])
+def test_a_resume_among_plain_steps_keeps_the_bits_of_the_owed_sum(job, wrap, step):
+    whole = job.each(range(3), lambda rank: discarding_for_a_while(wrap, rank, 3))[0]
+    resumed = job.each(
+        range(3), lambda rank: discarding_for_a_while(wrap, rank, 3, whole[1][step], job="again")
+    )[0]
+    assert all((resumed[2][name] == each).all() for name, each in whole[2].items())

@@ -1,8 +1,9 @@
 //! The owed sum: all residuals of a ring, added up, for a checkpoint to hold or a leaver to leave.
 //!
 //! An *owed round* is a flush that takes no gradient, and whose sum goes to no caller. That sum joins
-//! the state that all members share. In the next step that commits, each of the N members adds 1/N of
-//! it to its residual. To load a checkpoint is to put its owed sum back. See journal/the-owed-sum.md.
+//! the state that all members share. In the next compressed step that commits, each of the N members
+//! adds 1/N of it to its residual. To load a checkpoint is to put its owed sum back. See
+//! journal/the-owed-sum.md.
 
 use bytes::Bytes;
 

@@ -88,6 +88,7 @@ class Ring:
             OutcomeUnknown: This worker is cut off. Call again with the same gradient.
         """
         began = time.perf_counter()
+        self._request_due_owed_round()
         note = None if note is None else as_note(note)
         if fault := self._tensors.first_fault(gradients):
             pending = Pending(self._rounds, note)
@@ -101,9 +102,12 @@ class Ring:
 
         A step that was begun and not finished is taken back.
         """
+        self._request_due_owed_round()
+        return Pending(self._rounds)
+
+    def _request_due_owed_round(self) -> None:
         if self._feeds_optimizer and self._rounds.unseen.is_flush_due(self.next_step):
             self.request_owed_round()
-        return Pending(self._rounds)
 
     def all_gather(
         self, part: bytes, timeout: float, fold: tuple[str, str] | None = None, values: bytes = b""
@@ -121,7 +125,7 @@ class Ring:
         One member's request is enough. It is agreed in the step before, so ask before that one's
         `finish`. A later request, or one that names no step, gets the earliest possible: between
         two steps that is `next_step + 1`. Step 0 is never a flush. See `Step.flushed`.
-        Under `ringsum.torch` the step is a usual one, and an owed round follows it.
+        After `feed_optimizer` the step is a usual one, and an owed round follows it.
         """
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
@@ -131,14 +135,15 @@ class Ring:
             self._core.request_flush(step)
 
     def feed_optimizer(self) -> None:
-        """For `ringsum.torch`: from now on no flush delivers residuals, not even a leaver's."""
+        """From now on this worker asks for owed rounds in place of flushes, also as it leaves."""
         self._feeds_optimizer = True
         self._core.leave_by_owed_round()
 
     def request_owed_round(self) -> None:
-        """For `ringsum.torch`: has an owed round follow the next round. One request is enough.
+        """Has an owed round follow the next round, for an exact checkpoint. One request is enough.
 
-        That round takes no gradient. It adds up the residuals, and `state_dict` then holds the sum.
+        That round takes no gradient and delivers nothing, and its `Step` has `is_owed` set. It adds
+        up the residuals, and `state_dict` then holds the sum.
         """
         if self._owed.compressed:
             self._core.request_owed_round()
@@ -162,30 +167,28 @@ class Ring:
         if is_wanted:
             self.request_owed_round()
         if is_made := is_wanted or self.is_owed_round_next:
-            self.prepare_plain_step()
             self._rounds.unseen.make()
         return is_made
 
     def request_plain_step(self) -> None:
-        """In lockstep: has the step after next travel as float32. One request is enough."""
+        """In lockstep: has the step after next travel as float32. One request is enough.
+
+        It would deliver the residuals, so an owed round first takes them out of its way.
+        """
+        if not self.is_plain_step_next:
+            self.request_owed_round()
         self._rounds.unseen.request_plain(self.next_step + 1, self._core.next_step() + 1)
 
     @property
     def is_plain_step_next(self) -> bool:
         return self._core.is_flush_next() and not self.is_owed_round_next
 
-    def prepare_plain_step(self, *, asks: bool = False) -> None:
-        """All call it before each step. A plain one would deliver the residuals, so they go, aloud.
-
-        If all give `asks`, they first agree that the next step is plain.
-        """
-        if asks and not self.is_plain_step_next:
+    def make_next_step_plain(self) -> None:
+        """In lockstep, all call it after a load, for a checkpoint whose next step was plain."""
+        if not self.is_plain_step_next:
             self._rounds.unseen.request_plain(self.next_step, self._core.next_step() + 1)
-            self._rounds.unseen.make()
-        if self.is_plain_step_next:
-            state = self.state_dict()
-            if not state["exact"] or any(each.any() for each in state.get("owed", {}).values()):
-                self.discard(self.next_step - 1)
+            self.request_owed_round()
+            self._rounds.unseen.make(keeps_owed="owed" in self.state_dict())
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
         """Says that the model has made so many steps, as after a resume. Call it between steps.
@@ -359,8 +362,8 @@ class Ring:
         """What a checkpoint needs of the ring. It is small, and the same on every worker.
 
         It holds no residual. It is `exact` if they were all zero, as they are straight after a
-        flush with nobody evicted. Resuming from any other writes them off aloud. Under
-        `ringsum.torch` a flush keeps their sum, which is then here as `owed`, by tensor.
+        flush with nobody evicted. Resuming from any other writes them off aloud. An owed
+        round is exact too, and keeps their sum, which is then here as `owed`, by tensor.
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.

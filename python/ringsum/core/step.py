@@ -124,4 +124,4 @@ class Step:
     absent: frozenset[str] = field(default=frozenset(), repr=False)
     """The tensors that no member added. Unless the step is `flushed`, their sums are zero."""
     is_owed: bool = field(default=False, repr=False)
-    """For `ringsum.torch`: it was an owed round, which has no members and no sums."""
+    """It was an owed round, which has no members and no sums. See `Ring.request_owed_round`."""

@@ -29,11 +29,15 @@ class Unseen:
         self._flushes = {each for each in self._flushes if each >= step}
         return step in self._flushes
 
-    def make(self) -> None:
-        """One round, and then any owed round that has been agreed. No signal can part them."""
-        _core.uninterrupted(self._make)
+    def make(self, *, keeps_owed: bool = False) -> None:
+        """One round, and then any owed round that has been agreed. No signal can part them.
 
-    def _make(self) -> None:
+        An ordinary round shares the owed sum out, which rounds it. With `keeps_owed` that round is
+        refused, so the sum keeps its bits.
+        """
+        _core.uninterrupted(lambda: self._make(keeps_owed))
+
+    def _make(self, keeps_owed: bool) -> None:
         with self._handle.call():
             core = self._handle.core
             first, model_step = core.next_step(), core.model_step()
@@ -42,6 +46,8 @@ class Unseen:
                 if self._plain == first - self.steps:  # This round takes that step's number.
                     core.request_flush(core.next_step() + 1)
                 core.begin()
+                if keeps_owed and not core.is_owed_round_next():
+                    core.refuse("(owed)", "is kept for the next compressed step")
                 core.finish()
                 core.unclaimed = None
                 if not core.is_owed_round_next():

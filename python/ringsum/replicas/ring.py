@@ -75,9 +75,8 @@ class SharedRing:
         if self.real is not None:
             self.real.request_plain_step()
 
-    def prepare_plain_step(self, *, asks: bool = False) -> None:
-        if asks or self.is_plain_step_next:
-            self.call("a plain step", lambda _: self.real.prepare_plain_step(asks=asks))
+    def make_next_step_plain(self) -> None:
+        self.call("a plain step", lambda _: self.real.make_next_step_plain())
 
     def set_model_step(self, step: int) -> None:
         self.model_step = step

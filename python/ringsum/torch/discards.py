@@ -125,7 +125,8 @@ class Discards:
     def before_pass(self) -> None:
         """While it keeps happening, nothing may be put off at all."""
         ring = self._ring
-        ring.prepare_plain_step(asks=self._resumes_plain)
+        if self._resumes_plain:
+            ring.make_next_step_plain()
         self._resumes_plain = False
         if ring.next_step > self._earlier + _RECENT_STEPS:
             return

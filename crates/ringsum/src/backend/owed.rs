@@ -30,11 +30,39 @@ pub fn values_of(owed: &Owed) -> &[f32] {
     bytemuck::cast_slice(&owed.values)
 }
 
+fn zeros(codec: &Codec) -> Floats {
+    Floats::on_demand(codec.layout().buffer_len()).expect("there is address space for it")
+}
+
 /// Where an owed round's result is decoded to.
 pub(super) fn room(codec: &Codec) -> Outputs {
-    let layout = codec.layout();
-    let sums = Floats::on_demand(layout.buffer_len()).expect("there is address space for it");
-    Outputs::with_sums(layout, codec.divisor_tensor(), sums)
+    Outputs::with_sums(codec.layout(), codec.divisor_tensor(), zeros(codec))
+}
+
+/// What is owed after the step that the `codec` has decoded: the sum that it has `kept`, without the
+/// tensors that were discarded, plus the residuals that an owed round has `added` up.
+///
+/// # Safety
+/// Nobody else may read or write the `added` values.
+pub(super) unsafe fn renew(
+    kept: Option<Owed>,
+    added: Option<Arc<Floats>>,
+    codec: &Codec,
+) -> Option<Owed> {
+    let tensors = 0..codec.fates().len();
+    if added.is_none() && (kept.is_none() || !tensors.clone().any(|it| codec.is_discarded(it))) {
+        return kept;
+    }
+    let total = added.unwrap_or_else(|| Arc::new(zeros(codec)));
+    if let Some(kept) = &kept {
+        for tensor in tensors.filter(|&it| !codec.is_discarded(it)) {
+            let values = codec.layout().tensor_values(tensor);
+            // SAFETY: as this function demands.
+            add_share(unsafe { total.slice_mut(values.clone()) }, &values_of(kept)[values], 1.0);
+        }
+    }
+    // SAFETY: we give up the only way to write to them.
+    Some(unsafe { freeze(total, kept.map_or(0, |kept| kept.digest)) })
 }
 
 /// What one member adds to its residual in the attempt under way.

@@ -333,10 +333,12 @@ impl Workspace {
         }
     }
 
-    /// A step has used the owed sum up. If it was an owed round, it has decoded the next.
+    /// A compressed step has used the owed sum up. A flush keeps it, and an owed round adds to it.
     fn renew_owed(&mut self, sums: &mut Sums) {
+        let kept = self.owed.take().filter(|_| self.codec.delivers_all());
+        let added = self.owed_room.take().map(|room| room.sums);
         // SAFETY: `&mut self` excludes any job, and the room is dropped.
-        sums.owed = self.owed_room.take().map(|room| unsafe { owed::freeze(room.sums, 0) });
+        sums.owed = unsafe { owed::renew(kept, added, &self.codec) };
         self.residual.share = None;
         self.owed.clone_from(&sums.owed);
     }
@@ -373,8 +375,8 @@ impl Backend for Workspace {
         self.apply_discards(at.step);
         self.write_off_stale();
         self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
-        self.residual.share =
-            self.owed.clone().map(|owed| Share::new(owed, self.members, &mut self.codec));
+        let shared = self.owed.clone().filter(|_| !at.is_flush());
+        self.residual.share = shared.map(|owed| Share::new(owed, self.members, &mut self.codec));
         *self.waiting_energy.get_mut() = 0.0;
         self.attempted = Some(at.step);
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));

@@ -84,7 +84,7 @@ def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launc
             return super().make_state() | {"ends": []}
 
         def data(self):
-            return Stream([0], in_pairs, key=list, min_items=0)
+            return Stream([0], in_pairs, key=list, min_items=1)
 
         def add_tasks(self):
             def note(*_):

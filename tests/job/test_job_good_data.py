@@ -406,7 +406,7 @@ def test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_re
 def test_a_resume_outlasts_an_outage_of_an_evaluation(launch, tmp_path):
     def add_tasks(self):
         valid = Stream(
-            [(0, 4), (4, 8)], lambda shard: stored(in_pairs(shard)), key=list, min_items=0
+            [(0, 4), (4, 8)], lambda shard: stored(in_pairs(shard)), key=list, min_items=4
         )
         self.job.evaluate("valid", lambda items: {"items": len(items)}, valid, steps=2)
 

@@ -16,7 +16,7 @@ import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once
 from ringsum.core.errors import LOST
-from ringsum.job.data import BatchId, Catalogue
+from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.loaders import Loaders
 from ringsum.torch import Batches, Stream
 from support import until
@@ -77,6 +77,27 @@ def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, h
 
     launch(Decoding, 1).ends(LOST)
     check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))
+
+
+@pytest.mark.parametrize("checks", [False, True])
+def test_a_decoder_that_is_killed_alone_gives_what_it_gives_under_a_stock_dataloader(checks):
+    """The item is cut short if its reader takes that for the end, and fails if the reader looks."""
+
+    def decode(_):
+        command = "echo 1; kill -TERM $$; echo 2"
+        lines = subprocess.run(command, shell=True, capture_output=True, check=checks).stdout
+        return torch.tensor([*map(int, lines.split())])
+
+    stock = iter(torch.utils.data.DataLoader(Items(decode)))
+    data = Batches(Items(decode), 1, ids=range(ITEMS))
+    with closing(Loaders(Catalogue(data, 0, "", is_training=False))) as loaders:
+        if checks:
+            with pytest.raises(subprocess.CalledProcessError):
+                next(stock)
+            with pytest.raises(BatchFailed, match="CalledProcessError"):
+                loaders.get(FIRST)
+        else:
+            assert loaders.get(FIRST).batch().tolist() == next(stock).tolist() == [[1]]
 
 
 def test_a_program_that_a_loader_process_starts_is_ended_by_sigterm():

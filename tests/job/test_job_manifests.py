@@ -33,7 +33,6 @@ def named(item, **options):
         (lambda: Batches.by_duration(range(2), [1, 1], 4, leave_out=["u1"]), "indices"),
         (lambda: Batches(range(9), 4, drop_on="OSError"), "classes of exceptions"),
         (lambda: Batches(range(9), 4, leave_out=["a.wav"]), "indices"),
-        (lambda: Stream([0], range, key=int), "give Stream min_items="),
         (lambda: Stream([0], range, key=int, min_items=0, leave_out=[1]), "not one of the shards"),
     ],
 )

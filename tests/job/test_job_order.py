@@ -27,7 +27,7 @@ def unseeded(shard):
 
 def reading(read, shards=SHARDS, key=list, processes=0, **attributes):
     def data(_):
-        return Stream(shards, read, key=key, min_items=0, num_workers=processes)
+        return Stream(shards, read, key=key, min_items=1, num_workers=processes)
 
     return variant(Script, data=data, epochs=1, **attributes)
 
@@ -84,10 +84,10 @@ def test_another_order_is_found_when_one_worker_reopens_a_shard_after_a_blink(la
                 yield batch
 
         def data(self):
-            return Stream(SHARDS, self.read if use == "train" else seeded, key=list, min_items=0)
+            return Stream(SHARDS, self.read if use == "train" else seeded, key=list, min_items=1)
 
         def add_tasks(self):
-            data = Stream(SHARDS, self.read, key=list, min_items=0)
+            data = Stream(SHARDS, self.read, key=list, min_items=1)
             self.job.evaluate("valid", lambda items: {"items": len(items)}, data, epochs=1)
 
     assert f"of {use} {REFUSAL}" in launch(Blinking, 2).ends(70, 70).output()

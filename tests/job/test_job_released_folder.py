@@ -8,15 +8,26 @@ import sys
 from pathlib import Path
 
 import pytest
+from ringsum.core.errors import LOST
 
 RELEASED = Path(__file__).parent / "released"
 
 
-@pytest.mark.parametrize("step", [2, 7])
-def test_a_growing_stream_of_the_last_release_resumes_with_the_batches_that_it_owes(tmp_path, step):
+@pytest.mark.parametrize(
+    ("step", "removes", "counts"),
+    [
+        *[(step, "0", [3, 3, 3, 3, 2, 2, 1, 1]) for step in (2, 6, 7)],
+        (6, "1", [1, 2, 2, 2, 2, 2, 1, 1]),  # Shard 1 had counted in the second epoch already.
+    ],
+)
+def test_a_changing_stream_of_the_last_release_resumes_with_the_batches_that_it_owes(
+    tmp_path, step, removes, counts
+):
     shutil.copytree(RELEASED / f"paused-stream-{step}", tmp_path / "paused-stream")
-    output = subprocess.check_output([sys.executable, RELEASED / "paused_stream.py"], cwd=tmp_path)
-    assert json.loads(output) == [3, 3, 3, 3, 2, 2, 1, 1]
+    command = [sys.executable, RELEASED / "paused_stream.py"]
+    options = {"cwd": tmp_path, "env": os.environ | {"REMOVES": removes}}
+    assert subprocess.run([*command, "11"], **options).returncode == LOST
+    assert json.loads(subprocess.check_output(command, **options)) == counts
 
 
 @pytest.mark.parametrize(("rate", "accept"), [(0.1, ""), (0.3, "hyperparameters.optimizer.0.lr")])

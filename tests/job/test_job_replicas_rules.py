@@ -20,6 +20,11 @@ class ByRank(OnReplicas):
         self.model[0].weight.data += dist.get_rank()
 
 
+class FetchesItsPart(OnReplicas):
+    def data(self):
+        return Batches(range(40), 4, lambda at: 2 * torch.tensor(at) + len(self.name) // 4)
+
+
 class ByRankInABuffer(OnReplicas):
     def update(self):
         super().update()
@@ -95,6 +100,7 @@ class SharesAGroup(OnReplicas):
     "script, layout, processes, words",
     [
         (ByRank, "whole", 2, "on a process of w0, model differs"),
+        (FetchesItsPart, "whole", 2, "differs between workers"),
         (ByRankInABuffer, "sharded", 2, "a replica's processes hold different states"),
         (WritesInWork, "sharded", 2, "has changed ema/0.weight"),
         (SwapsInAScore, "sharded", 2, "a score cannot change a weight"),

@@ -68,7 +68,7 @@ def in_shards(_):
         shards,
         lambda r: torch.tensor(r).split(8) if r else (),
         key=list,
-        min_items=0,
+        min_items=len,
         num_workers=1,
     )
 

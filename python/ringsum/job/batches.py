@@ -101,6 +101,7 @@ class Batches(Data):
             contents=contents,
             may_be_names=collate is not default_collate
             and not (contents and contents.first_floats),
+            is_unnamed=ids is None and collate is not default_collate and _has_numbers(dataset),
             dataset=None if callable(size) else dataset,
         )
         self.sources = [source]
@@ -154,6 +155,13 @@ class Batches(Data):
             yield self._collate(read_many(indices))
         else:
             yield self._collate([self._dataset[index] for index in indices])
+
+
+def _has_numbers(dataset: Any) -> bool:
+    """Its items are single numbers, which say nothing of what `collate` fetches for them."""
+    item = next(iter(dataset.values() if isinstance(dataset, Mapping) else dataset), None)
+    item = item[0] if isinstance(item, tuple | list) and len(item) == 1 else item
+    return isinstance(item, int | float) or getattr(item, "shape", None) in ((), (1,))
 
 
 def _digest_of_ids(ids: Iterable[Any], items: int | None) -> str:

@@ -2,9 +2,11 @@
 
 import math
 import os
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -77,6 +79,8 @@ class Source:
     """Of a dataset that has no version."""
     may_be_names: bool = False
     """Its items have no floats, and go through the script's `collate`, which may read files."""
+    is_unnamed: bool = False
+    """Nothing that the script has declared would show a rank's part. See `terms.py`."""
     dataset: Sized | None = None
     """If the units follow from its length, which the script may change."""
 
@@ -121,8 +125,8 @@ class Catalogue:
         self.items: int | None = None
         """See `Listing`."""
         self.places: dict[tuple[int, int], list[int]] = {}
-        """From a checkpoint of the release that let a task add shards to an epoch under way: where
-        each of that epoch's units is in the list."""
+        """Of an epoch that an earlier release began before a task changed its list: where each of
+        its units is in the new list, or -1."""
         self._listed: dict[tuple[int, int], Any] = {}
         self._digests: dict[tuple[int, int], str] = {}
 
@@ -167,11 +171,27 @@ class Catalogue:
             del self._listed[key]
             self._digests.pop(key, None)
 
+    def names(self, epoch: int) -> list[str] | None:
+        """A digest of each of a stream's shards, if they are plain values."""
+        units = [*self._units(0, epoch)]
+        return [*map(digest_of, units)] if Contents(units).is_whole else None
+
+    def follow(self, epoch: int, names: list[str]) -> list[int]:
+        """Lists an epoch again. The shards with these `names` keep their numbers. Returns `places`."""
+        found = defaultdict[str, deque[int]](deque)
+        for place, unit in enumerate(self._list(0, epoch)):
+            found[digest_of(unit)].append(place)
+        kept = [found[name].popleft() if found[name] else -1 for name in names]
+        self.places[0, epoch] = kept + sorted(chain(*found.values()))
+        self.forget(0, epoch + 1)
+        return self.places[0, epoch]
+
     def _units(self, source: int, epoch: int) -> Any:
         if (source, epoch) not in self._listed:
             listed, places = self._list(source, epoch), self.places.get((source, epoch), ())
-            fits = len(places) == len(listed)  # If not, its digest will be refused.
-            self._listed[source, epoch] = [listed[place] for place in places] if fits else listed
+            if sum(place >= 0 for place in places) == len(listed):  # Or its digest is refused.
+                listed = [listed[place] if place >= 0 else None for place in places]
+            self._listed[source, epoch] = listed
         return self._listed[source, epoch]
 
     def _list(self, source: int, epoch: int) -> Any:

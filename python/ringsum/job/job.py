@@ -190,6 +190,12 @@ class Job:
             raise JobError(f"an evaluation needs a name of its own, and {name!r} is not one")
         if len(data.sources) > 1 or data.sources[0].is_endless:
             raise JobError(f"{name} would never end, as its data is mixed or endless")
+        if not data.is_indexed and data.sources[0].is_unnamed:
+            raise JobError(
+                f"give the Stream of {name} min_items=, the fewest items that a shard yields, or "
+                "a function of the shard that gives that. By it the job notices a read() that "
+                "keeps only its rank's part of a shard, or is cut short"
+            )
         self._add_task(name, steps, epochs, then, score, catalogue, bool(at_start))
 
     @exiting_if_broken()

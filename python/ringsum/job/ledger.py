@@ -77,8 +77,8 @@ class Ledger:
         self.cursors: Integers = np.zeros((len(sources), 2), np.int64)
         self._furthest = 0
         """The furthest place of any source, in the data that the job had before."""
-        self._early: list[int] | None = []
-        """The epochs for `list_again`. It is None from an earlier release's checkpoint."""
+        self._early: dict[int, list[str]] | None = {}
+        """For `list_again`: each shard's digest, by epoch. None from an earlier release."""
         self.orders: dict[tuple[int, int], str] = {}
         """The digest of each epoch that has cards out, by source and epoch."""
         self.lineage = 0
@@ -131,7 +131,7 @@ class Ledger:
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
-            self._catalogue.places = {}
+            self._catalogue.places, self._early = {}, {}
             # An endless source has no epoch to start again, and goes on with seeds that are new.
             self._furthest = max(self._furthest, int(self.cursors[:, 1].max()))
             self.cursors = np.array([[self.epoch, self._furthest]] * self._shape[0])
@@ -149,21 +149,32 @@ class Ledger:
         if self._early is None:
             first = self.epoch + (not has_tasks_due)
             waits = not (self._is_indexed or self._overlaps)
-            self._early = sorted(epoch for _, epoch in self.orders if waits and epoch >= first)
+            self._early = {}
+            for _, epoch in sorted(key for key in self.orders if waits and key[1] >= first):
+                self._check_order(0, epoch)
+                # Shards that cannot be told apart keep their list, as they did in that release.
+                if names := self._catalogue.names(epoch):
+                    self._early[epoch] = names
 
-    def list_again(self) -> bool:
-        """After an epoch's tasks. Returns whether the next, which had begun, has started again.
+    def list_again(self) -> None:
+        """After an epoch's tasks: if the next had begun, it follows what they did to its list.
 
-        Earlier releases began every stream's epoch before the last one's tasks had run.
+        Earlier releases began every stream's epoch before the last one's tasks had run. A shard
+        that stays keeps its number and its card, so none of its batches counts again.
         """
-        if not self._early or self._early[0] > self.epoch:
-            return False
-        self._early = [epoch for epoch in self._early if epoch > self.epoch]
-        self._catalogue.forget(0)
-        if self.orders.get((0, self.epoch)) in (None, self._catalogue.digest(0, self.epoch)):
-            return False
-        self.resume(has_new_data=True)
-        return True
+        if not self._early or not (names := self._early.pop(epoch := self.epoch, None)):
+            return
+        places = np.array(self._catalogue.follow(epoch, names))
+        if self._catalogue.digest(0, epoch) == self.orders[0, epoch]:
+            return
+        self._open(0, epoch)
+        at, dealt = self.cursors[0].tolist()
+        self.cursors[0] = max((at, dealt), (epoch + 1, 0))
+        self._give_back(self.hands)
+        self.hands[:] = _NONE
+        self._give_back(self._cards(0, epoch, dealt if at == epoch else len(names), len(places)))
+        is_gone = np.isin(self.pool[:, _UNIT], np.flatnonzero(places < 0))
+        self.pool = self.pool[~(is_gone & (self.pool[:, _EPOCH] == epoch))]
 
     def skip_indexed(self) -> None:
         """Passes over the epoch's next batches, as the seats that now hold them would play them."""

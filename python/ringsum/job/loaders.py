@@ -70,7 +70,9 @@ class Loaders:
         catalogue: Catalogue,
         forking: _Around = nullcontext,
         is_signalled: Callable[[], bool] = bool,
+        processes: int | None = None,
     ) -> None:
+        self._count = catalogue.data.num_workers if processes is None else processes
         self._forking, self.is_signalled = forking, is_signalled
         self.catalogue = catalogue
         self._reader = _Reader(catalogue)
@@ -95,8 +97,7 @@ class Loaders:
             self._retired += self._processes
             begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
             self.hold(begun if keeps_shards else [], [])
-            count = self.catalogue.data.num_workers
-            self._processes = [_Process(self._reader, self._forking) for _ in range(count)]
+            self._processes = [_Process(self._reader, self._forking) for _ in range(self._count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
         """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""

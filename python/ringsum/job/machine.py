@@ -31,6 +31,7 @@ from ringsum.job.recipe import Recipe
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import SORTED_KEYS, State
 from ringsum.job.tasks import Tasks
+from ringsum.job.terms import Terms
 from ringsum.job.training import Training
 from ringsum.torch.exchange import Exchange, Outcome
 
@@ -52,7 +53,7 @@ class Machine:
     def __init__(
         self, recipe: Recipe, sinks: Sequence[Sink], parts: Parts, *, shows_progress: bool
     ) -> None:
-        self.recipe = recipe
+        self.recipe, self.terms = recipe, Terms(recipe)
         self.course = course = Course(loss_scale=recipe.loss_scale or 1.0)
         bars = [ProgressBar(recipe.steps, self._share_done)] if shows_progress else []
         self.log = Log(course, [*sinks, *bars])
@@ -203,12 +204,6 @@ class Machine:
         ledger.seat(crew, notes.names)
         if restarted:
             ledger.pass_on(restarted)
-        if not (course.agenda or self.is_done) and ledger.list_again():
-            self._has_stale_reads = True
-            self.log.add(
-                warning=f"an earlier ringsum had begun epoch {ledger.epoch}, whose shards a task "
-                "has since changed. It starts again, so batches that it had counted will repeat"
-            )
         if not course.agenda and self._listed_in != ledger.epoch:
             self._listed_in = ledger.epoch
             ledger.forget_lists()
@@ -275,6 +270,8 @@ class Machine:
         course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
         self.tasks.run_those_ready()
         while not (catalogue.data.is_indexed or course.agenda):
+            if not self.is_done:
+                ledger.list_again()
             if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
                 return
             self._failures.forget(catalogue.name, ledger.is_over)
@@ -284,6 +281,8 @@ class Machine:
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
+            if why := self.terms.unread:
+                raise JobError(f"workers compare their data's first batch, and cannot read {why}")
             if not Drill.ordered():  # A drill goes on, to show what a fault would lose.
                 check_schedulers_declared(self.recipe.objects)
             if self.recipe.start_from:

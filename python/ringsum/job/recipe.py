@@ -8,7 +8,7 @@ from typing import Any
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.job.data import Catalogue, digest_of
+from ringsum.job.data import Catalogue
 
 StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
 
@@ -68,18 +68,6 @@ class Recipe:
     def modules(self) -> dict[str, nn.Module]:
         return {name: each for name, each in self.objects.items() if isinstance(each, nn.Module)}
 
-    @property
-    def terms(self) -> dict[str, Any]:
-        """What a later launch may change, but all the workers of one run must share."""
-        names = "steps", "epochs", "micro_batches", "save_every", "loss_scale", "max_dropped"
-        data, scored = self.catalogue.data, (task.catalogue for task in self.tasks.values())
-        return {name: getattr(self, name) for name in names} | {
-            "carry": self.carry,
-            "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
-            "num_workers": None if data.is_indexed else data.num_workers,
-            **{f"the data of {each.name}": _digest(each) for each in scored if each},
-        }
-
     def is_done(self, step: int, epoch: int, stopped_under: list[int | None] | None) -> bool:
         """A job that has stopped early goes on only if it is given another end."""
         return (
@@ -87,10 +75,3 @@ class Recipe:
             or (self.steps is not None and step >= self.steps)
             or (self.epochs is not None and epoch >= self.epochs)
         )
-
-
-def _digest(catalogue: Catalogue) -> str:
-    """A few floats, roughly, tell one rank's part of an evaluation's data from another's."""
-    contents = catalogue.data.sources[0].contents
-    floats = [f"{each:.1e}" for each in contents.first_floats] if contents else []
-    return digest_of([catalogue.fingerprint(), catalogue.data.sources[0].ids, floats])

@@ -1,6 +1,5 @@
 """A worker's life in its job: it joins, takes part in rounds, and ends with the last checkpoint."""
 
-import json
 import logging
 import math
 import os
@@ -60,8 +59,6 @@ class Rounds:
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
-        self._terms = recipe.terms
-        """As the script began, before a task or a load could change an evaluation's data."""
         draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
         self._format = Format(draws, recipe.processes)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
@@ -364,18 +361,12 @@ class Rounds:
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
-        terms = json.dumps(self._terms).encode()
+        terms = self._machine.terms.encoded()
         return b"\n".join([terms, self._machine.log.owed(), header]), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         terms, self._owed, header = header.split(b"\n", 2)
-        for key, theirs in json.loads(terms).items():
-            if (ours := self._terms[key]) != theirs:
-                raise JobError(
-                    f"the running job has {key}={theirs}, and this worker has {ours}. Give every "
-                    "worker the same script and data. To change it, pause the job and launch it "
-                    "again"
-                )
+        self._machine.terms.check(terms)
         # Whatever this worker has made for the round under way is of the state that now goes.
         self._note = b""
         if self._exchange:

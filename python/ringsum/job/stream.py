@@ -38,6 +38,7 @@ class Stream(Data):
             checks that order, and raises `JobError` before any item counts twice.
         min_items: The fewest items that a shard yields, or a function of the shard that gives it.
             By this the job notices a `read` that keeps only its rank's part, or is cut short.
+            Without it, workers compare one batch at their launch. An evaluation must give it.
         shuffle: With a list. By default training shuffles the shards, and evaluation does not.
         num_workers: How many loader processes read ahead, each in a shard of its own.
         version: Names what the shards hold, as a manifest's hash does. A resume under another is
@@ -56,7 +57,7 @@ class Stream(Data):
         read: Callable[[Any], Iterable[Any]],
         *,
         key: Callable[[Any], Any] | None = None,
-        min_items: int | Callable[[Any], int] | None = None,
+        min_items: int | Callable[[Any], int] = 0,
         shuffle: bool | None = None,
         num_workers: int = 0,
         version: str | float | None = None,
@@ -72,12 +73,6 @@ class Stream(Data):
             raise JobError(
                 "give Stream a function that names a batch's items, such as key=lambda batch: "
                 'batch["ids"]. By it the job checks that a shard has the same order on every worker'
-            )
-        if min_items is None:
-            raise JobError(
-                "give Stream min_items=, the fewest items that a shard yields, or a function of "
-                "the shard that gives that. By it the job notices a read() that keeps only its "
-                "rank's part of a shard, or is cut short. With min_items=0 it does not look"
             )
         if callable(shards) and shuffle is not None:
             raise JobError("a function that lists the shards also orders them; drop shuffle=")
@@ -111,6 +106,7 @@ class Stream(Data):
             min_items=least_of,
             drop_on=exceptions(drop_on),
             left_out=left_out,
+            is_unnamed=not least,
             is_listed_anew=callable(shards),
         )
         self.sources = [source]
@@ -172,7 +168,7 @@ class Stream(Data):
 
     @classmethod
     def _of(cls, sources: list[Source], num_workers: int) -> "Stream":
-        stream = cls([], iter, key=str, min_items=0, num_workers=num_workers)
+        stream = cls([], iter, key=str, num_workers=num_workers)
         stream.sources = sources
         return stream
 

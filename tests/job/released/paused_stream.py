@@ -1,11 +1,13 @@
 """Made the folders `paused-stream-STEP`, under `ringsum run -n 2` of the release 366eaa30.
 
-Both paused with half-read shards. At step 2 the next epoch had been dealt, and by step 7 a task had
-added shards to it. A test resumes them.
+All paused with half-read shards. At step 2 the next epoch had been dealt, by step 6 some of its
+batches had counted, and by step 7 a task had added shards to it. A test resumes them. With
+`REMOVES=1` the tasks also remove the first shards.
 It has since gained its `min_items=` and its `InPlace`, as an upgrade asks.
 """
 
 import json
+import os
 import random
 import sys
 
@@ -32,7 +34,8 @@ job = Job(model, optimizer, state=state, checkpoints="paused-stream", bits=32, r
 
 
 def shards(*_):
-    return random.sample(range(size["shards"]), size["shards"])
+    kept = range((size["shards"] - 4) * int(os.getenv("REMOVES", "0")), size["shards"])
+    return random.sample(kept, len(kept))
 
 
 def read(shard):

@@ -177,7 +177,7 @@ class Catalogue:
         return [*map(digest_of, units)] if Contents(units).is_whole else None
 
     def follow(self, epoch: int, names: list[str]) -> list[int]:
-        """Lists an epoch again. The shards with these `names` keep their numbers. Returns `places`."""
+        """Lists an epoch again, in which the shards with these `names` keep their numbers."""
         found = defaultdict[str, deque[int]](deque)
         for place, unit in enumerate(self._list(0, epoch)):
             found[digest_of(unit)].append(place)

@@ -129,6 +129,7 @@ def _start_alike(processes: Processes, state: SharedState) -> None:
     header, ours = state.describe()
     header = processes.call("the first state", lambda _: header)
     rooms = state.prepare(header) if processes.rank else ours
+    processes.gather("room for the first state", None)  # A refusal reaches no one in a broadcast.
     whole, shards = _apart(rooms)
     for start, piece in _pieces(whole):
         dist.broadcast(torch.from_numpy(piece), 0, processes.group)

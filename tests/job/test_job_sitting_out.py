@@ -1,5 +1,6 @@
 """A worker whose gradient turns out not to be finite takes it back, and the rest lose no work."""
 
+import math
 from collections import Counter
 
 import pytest
@@ -102,3 +103,23 @@ def test_a_machine_that_keeps_sitting_out_leaves_and_costs_no_batch(launch):
     assert "Check its machine" in crew.output("w2")
     check_each_item_once(crew, epochs=2)
     check_against_plain_pytorch(crew)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_batch_whose_nan_the_ring_has_refused_is_not_taken_for_a_good_one(launch, workers):
+    """With no skipping, every NaN is found late. Each worker's only batch has one."""
+
+    class Refused(Spoilt):
+        micro_batches, options = 1, {"straggler_wait": math.inf}
+
+        def loss(self, items):
+            self.item = items[0] if items[0] in bad else -1
+            return super().loss(items)
+
+        def add_tasks(self):
+            pass
+
+    bad = range(24, 24 + 4 * workers)
+    crew = launch(Refused, workers).ends()
+    assert "a batch that was good" not in crew.output()
+    check_each_item_once(crew, epochs=1, items=set(range(ITEMS)) - set(bad))

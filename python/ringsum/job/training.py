@@ -139,6 +139,8 @@ class Training:
         """Of a round's work, and the most that this one may spend on reading past half a shard."""
         self._is_wary = False
         """This worker's last gradient was not finite, so it examines its batches one by one."""
+        self._repeat_last: Callable[[], None] | None = None
+        """Repeats a batch of this round. Only the commit shows that its gradient was finite."""
         self._is_level = False
         """The last round counted this worker, which could have carried a batch as the rest did."""
 
@@ -180,8 +182,7 @@ class Training:
                     self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
-                    repeat = partial(self._repeat, last := max(batches), batches[last])
-                    self._failures.note_own_success(self._catalogue.name, repeat)
+                    self._repeat_last = partial(self._repeat, last := max(batches), batches[last])
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
                     if self._recipe.carry and self._may_carry(exchange, batches):
@@ -425,6 +426,9 @@ class Training:
             self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
+        repeat, self._repeat_last = self._repeat_last, None
+        if repeat and counted is not None and exchange.ring.name in outcome.members:
+            self._failures.note_own_success(self._catalogue.name, repeat)
 
         failed = notes.by_seat("failed")
         overflows, kinds = notes.details("overflow"), notes.details("kinds")

@@ -4,6 +4,7 @@
 
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
@@ -175,6 +176,9 @@ impl Node {
         state.short_jobs = if took < SHORT_JOB { state.short_jobs + 1 } else { 0 };
         let (State { worker, links, recent_steps, .. }, now) = (&mut **state, self.now());
         worker.complete(done, |consensus| self.traffic(consensus, links, recent_steps), now);
+        if worker.has_non_finite() {
+            self.has_non_finite.store(true, Ordering::Relaxed);
+        }
         true
     }
 }

@@ -52,6 +52,8 @@ pub struct Node {
     /// How full the store was when we last looked.
     store_tenths: AtomicU32,
     has_missed_metrics: AtomicBool,
+    /// Some attempt has come to a NaN or an infinity in the gradient that was last begun.
+    pub has_non_finite: AtomicBool,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -186,6 +188,7 @@ impl Node {
                 noted_ring: AtomicU32::new(0),
                 store_tenths: AtomicU32::new(0),
                 has_missed_metrics: AtomicBool::new(false),
+                has_non_finite: AtomicBool::new(false),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

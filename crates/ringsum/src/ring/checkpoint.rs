@@ -95,4 +95,4 @@ impl Ring {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -1,5 +1,7 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
@@ -41,6 +43,7 @@ impl Ring {
             self.node.inbox.collect(state, now);
             self.give_up_finishing(state);
             state.worker.begin(now)?;
+            self.node.has_non_finite.store(false, Ordering::Relaxed);
             let last_result = self.last_result.lock().take();
             for (tensor, gradient) in gradients {
                 state.worker.supply(tensor, gradient, now);
@@ -64,10 +67,10 @@ impl Ring {
         });
     }
 
-    /// Whether a NaN or an infinity has been found in what was added. A backward pass must not wait
-    /// for the lock, so it may take several calls to say so.
+    /// Whether a NaN or an infinity has been found in what was added. It takes no lock, since a
+    /// backward pass asks, and it stays true until the next [`Ring::begin`].
     pub fn has_non_finite(&self) -> bool {
-        self.node.state.try_lock().is_some_and(|state| state.worker.has_non_finite())
+        self.node.has_non_finite.load(Ordering::Relaxed)
     }
 
     /// A whole round, for a caller that has all its tensors.
@@ -185,5 +188,32 @@ impl Ring {
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         let (flushed, is_owed) = (at.is_flush() && !at.is_owed_round(), at.is_owed_round());
         Step { number: at.step, model_step, round, notes, flushed, is_owed, absent, report }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use crate::ring::NoState;
+    use crate::ring::checkpoint::tests::{Script, with_two_workers};
+
+    #[test]
+    fn a_nan_that_was_found_is_told_while_another_thread_has_the_lock() {
+        with_two_workers(|ring, lose_the_other| {
+            assert!(lose_the_other());
+            ring.begin(&mut Script(NoState)).unwrap();
+            ring.add(0, Arc::new(vec![f32::NAN; ring.layout().tensor_values(0).len()]));
+            while !ring.node.state.lock().worker.has_non_finite() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            let held = ring.node.state.lock();
+            assert!(ring.has_non_finite());
+            drop(held);
+
+            ring.begin(&mut Script(NoState)).unwrap();
+            assert!(!ring.has_non_finite(), "the next gradient starts clean");
+        });
     }
 }

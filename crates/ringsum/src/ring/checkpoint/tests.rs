@@ -16,7 +16,7 @@ use crate::ring::{Caller, NoState, Ring, SharedState};
 
 const STUCK_AFTER: Duration = Duration::from_secs(60);
 
-struct Script(NoState);
+pub(in crate::ring) struct Script(pub NoState);
 
 impl Caller for Script {
     fn check_interrupt(&mut self) -> Result<(), CallerError> {
@@ -30,7 +30,7 @@ impl Caller for Script {
 
 /// Calls `test` with w0 of two workers, and a function that closes w1 and returns whether w0 then
 /// enters the next view.
-fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
+pub(in crate::ring) fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
     let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
     let secret = Secret::new(None);
     let bind = async { Coordinator::bind(([127, 0, 0, 1], 0).into(), &secret).unwrap() };

@@ -2,12 +2,13 @@
 
 from copy import deepcopy
 
+import numpy as np
 import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script
 from ringsum.job.state import State
-from ringsum.torch import InPlace, JobError
+from ringsum.torch import ByValue, InPlace, JobError
 from test_job_objects import copy
 from torch.utils._pytree import tree_map_only
 
@@ -46,8 +47,12 @@ class Worker:
                     each.load_state_dict(self.take(self.best[name]))
 
     def saved(self):
-        header, tensors = self.state.tensors()
-        return header, [bytes(each.buffer) for each in tensors]
+        return saved(self.state)
+
+
+def saved(state):
+    header, tensors = state.tensors()
+    return header, [bytes(each.buffer) for each in tensors]
 
 
 @pytest.mark.parametrize("is_object", [False, True])
@@ -99,14 +104,87 @@ def test_a_list_that_gains_the_models_own_tensors_is_refused(part):
         state.tensors()
 
 
-@pytest.mark.parametrize(("second", "view"), [("b", lambda x: x), ("a", lambda x: x[:1])])
-def test_containers_may_gain_one_memory_twice_until_it_is_written_to(second, view):
+@pytest.mark.parametrize("second", ["a", "b"])
+@pytest.mark.parametrize(
+    ("zeros", "view"),
+    [(torch.zeros, lambda x: x[:1]), (np.zeros, lambda x: x[1:]), (np.zeros, torch.from_numpy)],
+)
+def test_containers_may_gain_a_view_of_one_memory_until_it_is_written_to(zeros, view, second):
     state = State(objects := {"model": torch.nn.Linear(2, 2), "a": [], "b": []})
-    objects["a"].append(shared := torch.zeros(2))
+    objects["a"].append(shared := zeros(2))
     objects[second].append(view(shared))
     state.tensors(), state.tensors()
-    shared.add_(1)
+    shared += 1
     with pytest.raises(JobError, match="share memory that has been written to"):
+        state.tensors()
+
+
+PARTS = {
+    "list": lambda: [0.0],
+    "dict": lambda: {0: 0.0},
+    "nested": lambda: [0.0, {"inner": [1]}],
+    "array": lambda: np.zeros(1),
+    "tensor": lambda: torch.zeros(1),
+}
+SHARINGS = {
+    "new in one": lambda a, b, new: a.update(x=new, y=new),
+    "new in two": lambda a, b, new: (a.update(x=new), b.append(new)),
+    "in a tuple": lambda a, b, new: (a.update(x=new), b.append((1, new))),
+    "declared in the first": lambda a, b, new: b.append(a["x"]),
+    "declared in the second": lambda a, b, new: a.update(x=b[0]),
+    "a whole container": lambda a, b, new: a.update(x=b[0], whole=b),
+}
+
+
+@pytest.mark.parametrize("make", PARTS.values(), ids=PARTS)
+@pytest.mark.parametrize("share", SHARINGS.values(), ids=SHARINGS)
+@pytest.mark.parametrize("has_shared", [False, True], ids=["restarted", "late"])
+def test_a_load_keeps_a_part_that_containers_have_under_two_keys(make, share, has_shared):
+    def start(has_shared):
+        torch.manual_seed(0)
+        named = [make(), make()]
+        objects = {"model": torch.nn.Linear(2, 2), "a": {"x": named[0]}, "b": [named[1]]}
+        state = State(objects)
+        if has_shared:
+            share(objects["a"], objects["b"], make())
+        return state, objects["a"], named
+
+    unbroken, loaded = start(True), start(has_shared)
+    copy(unbroken[0], loaded[0])
+    for _, a, _ in unbroken, loaded:
+        a["x"][0] += 1
+    assert saved(loaded[0]) == saved(unbroken[0])
+    assert repr(loaded[2]) == repr(unbroken[2])
+
+
+@pytest.mark.parametrize("make", [PARTS["list"], PARTS["dict"], PARTS["array"]])
+@pytest.mark.parametrize("other", ["holder", "plain"])
+def test_an_object_may_gain_a_part_that_another_key_has_until_it_is_written_to(make, other):
+    holder, plain, shared = Holder(), {}, make()
+    state = State({"model": torch.nn.Linear(2, 2), "holder": holder, "plain": plain})
+    holder.best["x"] = (holder.best if other == "holder" else plain)["y"] = shared
+    if other == "plain" or not isinstance(shared, np.ndarray):
+        state.tensors(), state.tensors()
+    shared[0] += 1
+    with pytest.raises(JobError, match="a load would part them"):
+        state.tensors()
+
+
+def test_a_list_that_an_object_shares_from_the_start_must_outlast_its_load():
+    class Filling(Holder):
+        def load_state_dict(self, state):
+            self.best["x"][:] = state["x"]
+
+    def start(holder, declare=lambda each: each):
+        holder.best["x"] = shared = [0]
+        return State({"model": torch.nn.Linear(2, 2), "holder": declare(holder), "plain": shared})
+
+    with pytest.raises(JobError, match="holder/x and plain are one object, and a load parts"):
+        start(Holder())
+    start(Holder(), ByValue)
+    state = start(filling := Filling())
+    for _ in range(2):
+        filling.best["x"].append(1)
         state.tensors()
 
 

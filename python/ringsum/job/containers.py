@@ -1,4 +1,7 @@
-"""Which parts of a declared dict or list the script has had from its start. A load fills those."""
+"""Which parts of a declared dict or list the script has had from its start. A load fills those.
+
+Also which parts lie under several keys. A load keeps each of those as one object.
+"""
 
 from collections.abc import Mapping
 from typing import Any
@@ -37,3 +40,20 @@ class Origins:
         """An object under several keys keeps one, so that no load puts two parts into it."""
         self._keys = {(id(part), form_of(part)): keys for keys, part in parts.items()}
         self._parts = {keys: parts[keys] for keys in self._keys.values()}
+
+
+def ties_in(states: Mapping[str, Any]) -> list[list[Keys]]:
+    """All the keys of each list, dict, tensor or array that has more than one."""
+    places: dict[int, list[Keys]] = {}
+    for at, part in mutable_parts(dict(states)):
+        places.setdefault(id(part), []).append(at)
+    return [keys for keys in places.values() if len(keys) > 1]
+
+
+def tie_homes(ties: list[list[Keys]], saved: Mapping[str, Any], homes: dict[Keys, Any]) -> None:
+    """Gives all keys of a tie one home: a part of the script's if one fits, or else a saved one."""
+    parts = dict(mutable_parts(dict(saved))) if ties else {}
+    for keys in ties:
+        first = parts[keys[0]]
+        fitting = (homes[at] for at in keys if form_of(homes.get(at)) == form_of(first))
+        homes.update(dict.fromkeys(keys, next(fitting, first)))

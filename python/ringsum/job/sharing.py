@@ -12,19 +12,44 @@ import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from xxhash import xxh3_64_digest
 
-from ringsum.job.errors import JobError
+from ringsum.job.errors import JobError, blaming
 from ringsum.torch import private
-from ringsum.torch.states import InPlace, bare, is_container, own_tensors, state_of
+from ringsum.torch.packing import Packer
+from ringsum.torch.states import (
+    ByValue,
+    InPlace,
+    bare,
+    is_container,
+    mutable_parts,
+    own_tensors,
+    state_of,
+    try_load,
+)
 from ringsum.torch.trees import Keys, dense_parts, memory_of, path_of
 
 _OWNERS = nn.Module, Optimizer, Tensor
 """Training writes into their tensors."""
+_Pairs = dict[tuple[Keys, Keys], tuple[Any, object]]
+"""Two keys that share something, with that thing and a value that changes when it is written to."""
 
 
 class Sharing:
     def __init__(self, declared: Mapping[str, Any]) -> None:
         self._declared = {k: v for k, v in declared.items() if not isinstance(v, LRScheduler)}
+        lists = self._find_lists(self._states())
+        for name, each in declared.items():
+            shares = not is_container(each) and any(name in (a[0], b[0]) for a, b in lists)
+            with blaming(f"loading a copy of the state of {name} into it"):
+                try_load(name, each, shares_lists=shares)
+        if lists and (parted := lists.keys() - self._find_lists(self._states()).keys()):
+            at, other = min(parted, key=repr)
+            raise JobError(
+                f"the state's {path_of(at)} and {path_of(other)} are one object, and a load parts "
+                "them. Keep only one in the state, or have load_state_dict fill it in place. If "
+                "nothing ever writes to it, declare the object that holds it as ByValue(...)"
+            )
         self._shared = self._find_shared(states := self._states())
         self._kept = {
             (name, *at): part
@@ -35,7 +60,7 @@ class Sharing:
         """The tensors that the objects which are `InPlace` had at the start."""
         self._twins = self._find_twins(states)
         self._first_overlaps = {*self._find_overlaps(states)}
-        self._overlaps: dict[tuple[Keys, Keys], tuple[Tensor, int]] = {}
+        self._overlaps: _Pairs = {}
 
     def note_load(self) -> None:
         """A tensor that was only a placeholder, of another shape, is now the job's."""
@@ -71,7 +96,7 @@ class Sharing:
             if old is new and was != now:
                 raise JobError(
                     f"the state's {path_of(pair[0])} and {path_of(pair[1])} share memory that has "
-                    "been written to, and a load would part them. Keep only one, or clone it"
+                    "been written to, and a load would part them. Keep only one, or copy it"
                 )
 
     def _states(self) -> dict[str, Any]:
@@ -115,21 +140,46 @@ class Sharing:
             if firsts.setdefault((name, id(part)), at) != at
         }
 
-    def _find_overlaps(
-        self, states: Mapping[str, Any]
-    ) -> dict[tuple[Keys, Keys], tuple[Tensor, int]]:
-        """Tensors of dicts and lists that overlap, each pair with one of them and its version.
+    def _find_overlaps(self, states: Mapping[str, Any]) -> _Pairs:
+        """What a load would part. That is harmless until it is written to.
 
-        That is harmless until they are written to. One tensor twice in one container is loaded so.
+        A load keeps one tensor or array that dicts and lists have twice, but not a view of it.
         """
-        held = {name: state for name, state in states.items() if is_container(self._declared[name])}
-        parts = [(at, x) for at, x in dense_parts(held) if type(x) is Tensor and x.is_contiguous()]
-        parts.sort(key=lambda item: item[1].data_ptr())
-        return {
-            (at, other): (x, private.version(x))
-            for (at, x), (other, y) in pairwise(parts)
-            if y.data_ptr() < x.data_ptr() + x.nbytes and not (x is y and at[0] == other[0])
+        kinds = {name: self._declared[name] for name in states}
+        containers = {name for name, each in kinds.items() if is_container(each)}
+        plain = {name for name, x in kinds.items() if x is bare(x) and not isinstance(x, _OWNERS)}
+        held = dense_parts({name: states[name] for name in sorted(containers | plain)})
+        parts = [(start, at, x) for at, x in held if (start := _start_if_contiguous(x))]
+        parts.sort(key=lambda item: item[0])
+        return self._find_lists(states) | {
+            (at, other): (x, private.version(x) if isinstance(x, Tensor) else xxh3_64_digest(x))
+            for (start, at, x), (later, other, y) in pairwise(parts)
+            if later < start + x.nbytes and not (x is y and {at[0], other[0]} <= containers)
         }
+
+    def _find_lists(self, states: Mapping[str, Any]) -> _Pairs:
+        """Lists, dicts and sets that an object's `state_dict` has twice, or shares with another."""
+        kinds = {name: self._declared[name] for name in states}
+        watched = {k: x for k, x in kinds.items() if not isinstance(x, (*_OWNERS, ByValue))}
+        if all(map(is_container, watched.values())):
+            return {}
+        own = {k: x if is_container(x) else states[k] for k, x in watched.items()}
+        places: dict[int, list[tuple[Keys, Any]]] = {}
+        for at, part in mutable_parts(own):
+            if not isinstance(part, Tensor | np.ndarray):
+                places.setdefault(id(part), []).append((at, part))
+        return {
+            (at, other): (part, Packer().encode(part))
+            for found in places.values()
+            for (at, part), (other, _) in pairwise(found)
+            if not (is_container(kinds[at[0]]) and is_container(kinds[other[0]]))
+        }
+
+
+def _start_if_contiguous(part: Any) -> int:
+    if isinstance(part, np.ndarray):
+        return part.ctypes.data * part.flags.c_contiguous
+    return part.data_ptr() if type(part) is Tensor and part.is_contiguous() else 0
 
 
 def _storage(part: Any) -> int:

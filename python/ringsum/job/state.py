@@ -13,7 +13,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
-from ringsum.job.containers import Origins
+from ringsum.job.containers import Origins, tie_homes, ties_in
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.owed import OWED
 from ringsum.job.sharing import Sharing
@@ -27,14 +27,13 @@ from ringsum.torch.states import (
     load_into,
     rooms_of,
     state_of,
-    try_load,
 )
 from ringsum.torch.tensor_bytes import buffer_of
 from ringsum.torch.trees import Keys, path_of
 
 SORTED_KEYS = "sorted-keys"
 """The name by which a launch accepts that 0.2.0 has lost the order of an object's keys."""
-_ORIGINS = "(origins)"
+_ORIGINS, _TIES = "(origins)", "(ties)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
@@ -46,10 +45,8 @@ class State:
         """Each may be in its `InPlace` or `ByValue`. The job's own have names in brackets."""
         self._objects = objects
         scripts = {name: each for name, each in objects.items() if name[0] != "("}
-        for name, each in scripts.items():
-            with blaming(f"loading a copy of the state of {name} into it"):
-                try_load(name, each)
         self._sharing = Sharing(scripts)
+        self._containers = {name: bare(x) for name, x in scripts.items() if is_container(x)}
         self._origins = {
             name: Origins({} if isinstance(each, ByValue) else bare(each))
             for name, each in objects.items()
@@ -73,6 +70,8 @@ class State:
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
+        if ties := ties_in(self._containers):
+            codes[_TIES] = Packer().encode(ties)
         return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
@@ -119,6 +118,7 @@ class State:
         self.loads += 1
         loads = {k: (each, incoming[k]) for k, each in self._objects.items() if k in incoming}
         former = former_types(loads.values())
+        self._tie_homes(incoming)
         for name, (each, saved) in loads.items():
             with blaming(f"loading the job's {name} into this script's"):
                 value = saved if _IS_ORDERED in incoming else self._unsorted(name, saved)
@@ -130,6 +130,14 @@ class State:
                 each.adopt(self._theirs[name])
         self._homes = {}
         self._sharing.note_load()
+
+    def _tie_homes(self, incoming: Mapping[str, Any]) -> None:
+        homes = {(name, *at): x for name, own in self._homes.items() for at, x in own.items()}
+        homes |= {(name,): each for name, each in self._containers.items()}
+        tie_homes(incoming.get(_TIES, []), incoming, homes)
+        for (name, *at), home in homes.items():
+            if at and name in self._homes:
+                self._homes[name][tuple(at)] = home
 
     def _unsorted(self, name: str, saved: Any) -> Any:
         """A state that 0.2.0 has sorted, in the order that the object itself gives its keys."""

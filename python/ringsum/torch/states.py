@@ -100,9 +100,9 @@ def own_tensors(each: Any) -> dict[Keys, Any]:
     return _still_held(part, first)
 
 
-def try_load(name: str, each: Any) -> None:
+def try_load(name: str, each: Any, *, shares_lists: bool = False) -> None:
     """Loads a copy of an object's state into it, so as to refuse now what a restart would."""
-    if not isinstance(each, ByValue) and own_tensors(each):
+    if not isinstance(each, ByValue) and (shares_lists or own_tensors(each)):
         state, rooms = state_of(each), dict(dense_parts(rooms_of(each)))
         parts = (item for item in dense_parts(state) if item[0] not in rooms)
         copies = {at: x.detach().clone() if isinstance(x, Tensor) else x.copy() for at, x in parts}

@@ -1,6 +1,6 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
@@ -43,7 +43,7 @@ impl Ring {
             self.node.inbox.collect(state, now);
             self.give_up_finishing(state);
             state.worker.begin(now)?;
-            self.node.has_non_finite.store(false, Ordering::Relaxed);
+            self.node.has_non_finite.store(false, Relaxed);
             let last_result = self.last_result.lock().take();
             for (tensor, gradient) in gradients {
                 state.worker.supply(tensor, gradient, now);
@@ -70,7 +70,7 @@ impl Ring {
     /// Whether a NaN or an infinity has been found in what was added. It takes no lock, since a
     /// backward pass asks, and it stays true until the next [`Ring::begin`].
     pub fn has_non_finite(&self) -> bool {
-        self.node.has_non_finite.load(Ordering::Relaxed)
+        self.node.has_non_finite.load(Relaxed)
     }
 
     /// A whole round, for a caller that has all its tensors.
@@ -181,6 +181,7 @@ impl Ring {
 
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
+        self.can_finish.store(true, Relaxed);
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));

@@ -80,7 +80,7 @@ So a block of over 131,072 values may hold only a 32nd of its model. A wider mat
 The residual stays in its tensor's order, so that other code can add to it. Storing it tile by tile would be faster, and would not change the wire.
 
 **Odd shapes.** Only live values are rotated, for any multiple of 16. So an edge, an idle row and a pruned weight are one case, and nothing is padded.
-Rows of under 32 values share a tile's row. A matrix of under 24 rows is taken for a vector, since its columns' scales would cost too much. That loses column scales for LoRA's first factor, and I did not measure the effect on training.
+Rows of under 32 values share a tile's row. A matrix of under 24 rows is taken for a vector, since its columns' scales would cost too much. That lost column scales for LoRA's first factor, which did harm, and [is mended from 8 rows up](scales-of-low-matrices.md).
 No shape of a tile or more pays over a quarter of a bit a value. A full tile pays 0.10.
 
 **Scales.** With 4 bits each, 256 workers got 15.6x. This is what scales multiply the noise's energy by, in a NumPy model:

@@ -133,8 +133,8 @@ impl Cut {
             // No hop narrows a tensor that has a width of its own.
             let own = |bits: u8| 1 << (bits + (index as i8 + LEAST_EXTRA_BITS).max(0) as u8).min(8);
             let grid = Grid::with_levels(spec.bits.map_or(settings.levels[index], own));
-            let (has_scales, is_matrix) = (settings.row_column_scales, tiling.is_matrix);
-            Format { grid: grid.expect("widths have been checked"), bits, has_scales, is_matrix }
+            let (has_scales, column_bits) = (settings.row_column_scales, tiling.column_bits);
+            Format { grid: grid.expect("widths have been checked"), bits, has_scales, column_bits }
         };
         let formats = (!is_plain).then(|| from_fn(format));
         let len = tiling.block_len().min(spec.value_count());

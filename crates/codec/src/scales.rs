@@ -8,7 +8,7 @@ use bytemuck::Zeroable;
 
 use crate::bits::places;
 use crate::energy::Squares;
-use crate::ladder::{LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose};
+use crate::ladder::{LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNG_OF_CODE, RUNGS, choose};
 use crate::mask::Mask;
 use crate::memory::{Row, get, only, set, times};
 use crate::simd::{Line, Vector, inlined, unrolled};
@@ -16,21 +16,25 @@ use crate::tiling::{ACROSS, SIDE, Tile};
 
 /// Rows or columns with fewer live values than this, on average, have no scales.
 const LEAST_VALUES: usize = 8;
-/// Scattered zeros escape the inequality. Scales that would multiply the noise by more are not used.
+/// Scattered zeros and coarse rungs escape the inequality. Scales
+/// that would multiply the noise by more are not used.
 const MOST_GAIN: f32 = 1.1;
+/// The bytes of all rungs, and one to spare.
+const PACKED_ROOM: usize = 2 * SIDE * RUNG_BITS / 8 + 1;
 
 /// A bit for each column and each row whose scale is sent.
 #[derive(Clone, Copy)]
 pub struct Scaled {
     columns: u64,
     rows: u64,
+    column_bits: usize,
 }
 
 impl Scaled {
-    pub const NONE: Self = Self { columns: 0, rows: 0 };
+    pub const NONE: Self = Self { columns: 0, rows: 0, column_bits: 0 };
 
     /// Of a tile with this `mask`, which would be `full` without zeros.
-    pub fn new(mask: &Mask, full: &Mask, is_matrix: bool) -> Self {
+    pub fn new(mask: &Mask, full: &Mask, column_bits: usize) -> Self {
         let sent = |of: fn(&Mask) -> u64| {
             let pays = |mask| {
                 let scales = of(mask).count_ones() as usize;
@@ -38,27 +42,29 @@ impl Scaled {
             };
             if pays(mask) && pays(full) { of(mask) } else { 0 }
         };
-        let columns = if is_matrix { sent(|mask| mask.live_columns) } else { 0 };
-        Self { columns, rows: sent(|mask| mask.live_rows) }
+        let columns = if column_bits > 0 { sent(|mask| mask.live_columns) } else { 0 };
+        Self { columns, rows: sent(|mask| mask.live_rows), column_bits }
     }
 
     /// In bytes.
     pub fn len(self) -> usize {
-        match (self.columns.count_ones() + self.rows.count_ones()) as usize {
+        let [columns, rows] = [self.columns, self.rows].map(|sent| sent.count_ones() as usize);
+        match self.column_bits * columns + RUNG_BITS * rows {
             0 => 0,
-            scales => (2 * LADDER_BITS + RUNG_BITS * scales).div_ceil(8),
+            bits => (2 * LADDER_BITS + bits).div_ceil(8),
         }
     }
 
     #[inline(always)]
     fn are_all(self) -> bool {
-        self.columns & self.rows == u64::MAX
+        self.columns & self.rows == u64::MAX && self.column_bits == RUNG_BITS
     }
 
-    /// Among the rungs of [`Codes`].
+    /// Among the rungs of [`Codes`], each with its bits.
     #[inline(always)]
-    fn places(self) -> impl Iterator<Item = usize> {
-        places(self.columns).chain(places(self.rows).map(|row| SIDE + row))
+    fn places(self) -> impl Iterator<Item = (usize, usize)> {
+        let rows = places(self.rows).map(|row| (SIDE + row, RUNG_BITS));
+        places(self.columns).map(move |column| (column, self.column_bits)).chain(rows)
     }
 }
 
@@ -83,7 +89,8 @@ impl Codes {
             if scaled.columns != 0 {
                 let mut lines = [Line::zeroed(); ACROSS];
                 set(&mut lines, 0, columns.0);
-                codes.ladders[0] = choose(bytemuck::cast_ref(&lines), &mut codes.rungs[..SIDE]);
+                let (energies, rungs) = (bytemuck::cast_ref(&lines), &mut codes.rungs[..SIDE]);
+                codes.ladders[0] = choose(energies, scaled.column_bits, rungs);
             }
 
             let (inverses, mut rows) = (codes.columns::<V>(&codes.ladder(0).inverses), [0.0; SIDE]);
@@ -93,14 +100,14 @@ impl Codes {
                 rows[row] = squares.total();
             }
             if scaled.rows != 0 {
-                codes.ladders[1] = choose(&rows, &mut codes.rungs[SIDE..]);
+                codes.ladders[1] = choose(&rows, RUNG_BITS, &mut codes.rungs[SIDE..]);
             }
 
             let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
             for row in 0..mask.height() {
                 energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
             }
-            if mask.is_scattered()
+            if (mask.is_scattered() || scaled.column_bits == 2)
                 && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
             {
                 return (Self::EVEN, columns.total());
@@ -133,35 +140,47 @@ impl Codes {
     pub fn write(&self, scaled: Scaled, bytes: &mut [u8]) {
         let Some((ladders, bytes)) = bytes.split_first_mut() else { return };
         *ladders = self.ladders[0] | self.ladders[1] << LADDER_BITS;
-        let (mut sent, mut packed) = (self.rungs, [[0; RUNG_BITS]; 2 * SIDE / 8]);
-        if !scaled.are_all() {
-            sent.fill(0);
-            scaled.places().enumerate().for_each(|(index, place)| sent[index] = self.rungs[place]);
+        if scaled.are_all() {
+            let eights = self.rungs.as_chunks::<8>().0;
+            for (packed, rungs) in bytes.as_chunks_mut::<RUNG_BITS>().0.iter_mut().zip(eights) {
+                let word =
+                    rungs.iter().rev().fold(0, |word, &rung| word << RUNG_BITS | u32::from(rung));
+                packed.copy_from_slice(&word.to_le_bytes()[..RUNG_BITS]);
+            }
+            return;
         }
-        for (packed, rungs) in packed.iter_mut().zip(sent.as_chunks::<8>().0) {
-            let word =
-                rungs.iter().rev().fold(0, |word, &rung| word << RUNG_BITS | u32::from(rung));
-            packed.copy_from_slice(&word.to_le_bytes()[..RUNG_BITS]);
+        let (mut packed, mut at) = ([0; PACKED_ROOM], 0);
+        for (place, bits) in scaled.places() {
+            let pair = u16::from(self.rungs[place] >> (RUNG_BITS - bits)) << (at % 8);
+            packed[at / 8] |= pair as u8;
+            packed[at / 8 + 1] = (pair >> 8) as u8;
+            at += bits;
         }
-        bytes.copy_from_slice(&packed.as_flattened()[..bytes.len()]);
+        bytes.copy_from_slice(&packed[..bytes.len()]);
     }
 
     #[inline(always)]
     pub fn read(scaled: Scaled, bytes: &[u8]) -> Self {
         let Some((ladders, bytes)) = bytes.split_first() else { return Self::EVEN };
-        let (mut sent, mut packed) = ([0; 2 * SIDE], [[0; RUNG_BITS]; 2 * SIDE / 8]);
-        packed.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
-        for ([a, b, c], rungs) in packed.into_iter().zip(sent.as_chunks_mut::<8>().0) {
-            // Spreads eight rungs out, each to a byte of its own.
-            let mut word = u64::from(u32::from_le_bytes([a, b, c, 0]));
-            word = (word | word << 20) & 0x0000_0fff_0000_0fff;
-            word = (word | word << 10) & 0x003f_003f_003f_003f;
-            *rungs = ((word | word << 5) & 0x0707_0707_0707_0707).to_le_bytes();
+        let mut codes = Self { ladders: [*ladders, ladders >> LADDER_BITS], ..Self::EVEN };
+        if scaled.are_all() {
+            let eights = codes.rungs.as_chunks_mut::<8>().0;
+            for (&[a, b, c], rungs) in bytes.as_chunks::<RUNG_BITS>().0.iter().zip(eights) {
+                // Spreads eight rungs out, each to a byte of its own.
+                let mut word = u64::from(u32::from_le_bytes([a, b, c, 0]));
+                word = (word | word << 20) & 0x0000_0fff_0000_0fff;
+                word = (word | word << 10) & 0x003f_003f_003f_003f;
+                *rungs = ((word | word << 5) & 0x0707_0707_0707_0707).to_le_bytes();
+            }
+            return codes;
         }
-        let mut codes = Self { ladders: [*ladders, ladders >> LADDER_BITS], rungs: sent };
-        if !scaled.are_all() {
-            codes.rungs.fill(0);
-            scaled.places().enumerate().for_each(|(index, place)| codes.rungs[place] = sent[index]);
+        let (mut packed, mut at) = ([0; PACKED_ROOM], 0);
+        packed[..bytes.len()].copy_from_slice(bytes);
+        for (place, bits) in scaled.places() {
+            let pair = u16::from_le_bytes([packed[at / 8], packed[at / 8 + 1]]);
+            let code = (pair >> (at % 8)) as u8 % (1 << bits);
+            codes.rungs[place] = RUNG_OF_CODE[bits - 1][usize::from(code)];
+            at += bits;
         }
         codes
     }

@@ -23,7 +23,7 @@ pub struct Format {
     /// The width of the tensor's result.
     pub bits: u8,
     pub has_scales: bool,
-    pub is_matrix: bool,
+    pub column_bits: usize,
 }
 
 /// Room to work on a tile.
@@ -52,7 +52,7 @@ impl<'a> TileCodec<'a> {
             && Grid::FINEST.packed_len(mask.vectors()) <= format.grid.packed_len(full.vectors());
         let grid = if is_sparse { Grid::FINEST } else { format.grid };
         let scaled = match format.has_scales {
-            true => Scaled::new(mask, full, format.is_matrix),
+            true => Scaled::new(mask, full, format.column_bits),
             false => Scaled::NONE,
         };
         Self { mask, grid, scaled, key }

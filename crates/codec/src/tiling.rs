@@ -18,9 +18,9 @@ pub const MOST_BLOCK_LEN: usize = 1 << 20;
 const SHORT_BLOCK_LEN: usize = 1 << 17;
 const LEAST_BLOCKS: usize = 32;
 
-/// A matrix with fewer rows is taken for a vector: scales for its columns would cost over an eighth
-/// of a bit a value.
-const LEAST_ROWS: usize = 24;
+/// A column's scale has a bit for each so many rows of a strip, up to three bits. A matrix with
+/// fewer rows is taken for a vector.
+const LEAST_ROWS: usize = 8;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
 const PLAIN_ROWS: usize = 4;
 
@@ -33,17 +33,16 @@ pub struct Tiling {
     pub columns: usize,
     /// The rows of each block but the last.
     pub rows: usize,
-    /// Whether the values of a column have anything in common.
-    pub is_matrix: bool,
+    /// The bits of a column's scale. Zero if the values of a column have nothing in common.
+    pub column_bits: usize,
 }
 
 impl Tiling {
-    const VECTOR: Self = Self { columns: SIDE, rows: SIDE, is_matrix: false };
+    const VECTOR: Self = Self { columns: SIDE, rows: SIDE, column_bits: 0 };
     pub const PLAIN: Self = Self { rows: PLAIN_ROWS, ..Self::VECTOR };
 
     /// For a tensor of a model that compresses so many values in all. A matrix that is too wide for
-    /// full strips has strips of half the height if that gives twice as many blocks, since their
-    /// scales cost more. Otherwise it is taken for a vector.
+    /// full strips has lower ones, if that gives twice as many blocks, since their scales cost more.
     pub fn of(shape: &[usize], model_len: usize) -> Self {
         let most_len = |blocks: usize| (model_len / blocks).clamp(SHORT_BLOCK_LEN, MOST_BLOCK_LEN);
         let columns = match *shape {
@@ -52,16 +51,20 @@ impl Tiling {
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / (SIDE / 2) {
+        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / LEAST_ROWS {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
         let columns = if columns < SIDE / 2 { SIDE / columns * columns } else { columns };
-        if shape.iter().product::<usize>() < LEAST_ROWS * columns {
+        let height = shape.iter().product::<usize>() / columns;
+        if height < LEAST_ROWS {
             return Self::VECTOR;
         }
-        let rows = if SIDE * columns <= most_len(LEAST_BLOCKS) { SIDE } else { SIDE / 2 };
-        Self { columns, rows, is_matrix: true }
+        let rows = match SIDE * columns <= most_len(LEAST_BLOCKS) {
+            true => SIDE,
+            false => 1 << (most_len(2 * LEAST_BLOCKS) / columns).ilog2(),
+        };
+        Self { columns, rows, column_bits: (rows.min(height) / LEAST_ROWS).min(3) }
     }
 
     pub fn block_len(self) -> usize {

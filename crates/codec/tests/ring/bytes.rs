@@ -55,7 +55,7 @@ fn no_block_of_a_wide_matrix_holds_much_of_a_small_model() {
         codec.layout().values(0..1).len()
     };
     let in_small_model = [2048, 4000, 8000].map(|columns| first_block(columns, 6_000_000));
-    assert_eq!(in_small_model, [64 * 2048, 32 * 4000, 4096]);
+    assert_eq!(in_small_model, [64 * 2048, 32 * 4000, 16 * 8000]);
     assert_eq!(first_block(4000, 15_000_000), 64 * 4000);
     assert_eq!(first_block(8000, 100_000_000), 64 * 8000);
 }

@@ -1,0 +1,130 @@
+//! One member's work on one tile. A tile is 4,096 values, row after row, with zeros where it has none.
+
+use crate::scales::Scales;
+use crate::{SIDE, draw, grid, rotation};
+
+const LEN: usize = SIDE * SIDE;
+
+pub struct Format {
+    pub key: u64,
+    pub levels: u16,
+    pub column_bits: usize,
+    pub exists: Vec<bool>,
+}
+
+#[derive(Clone)]
+pub struct Tile {
+    pub residual: Vec<f32>,
+    recent: Vec<f32>,
+    /// What the last message decodes to, and the energy of all errors in that.
+    pub sent: Vec<f32>,
+    error: f64,
+}
+
+impl Tile {
+    pub fn new() -> Self {
+        Self { residual: vec![0.0; LEN], recent: vec![0.0; LEN], sent: vec![0.0; LEN], error: 0.0 }
+    }
+
+    /// Gives the tile's bytes.
+    pub fn hop(&mut self, format: &Format, mut input: Vec<f32>, child: Option<&Self>) -> Vec<u8> {
+        if let Some(child) = child {
+            input.iter_mut().zip(&child.sent).for_each(|(value, sent)| *value += sent);
+        }
+        let live = Vec::from_iter(input.iter().map(|&value| value != 0.0));
+        let (count, exist) = (count(&live), count(&format.exists));
+        (self.sent, self.error) = (vec![0.0; LEN], 0.0);
+        if count == 0 {
+            return Vec::new();
+        }
+        let only_live = |values: &[f32]| each(|i| if live[i] { values[i] } else { 0.0 });
+        let (residual, recent) = (only_live(&self.residual), only_live(&self.recent));
+
+        let (input_energy, noise) = (energy(&input), grid::noise(format.levels));
+        let of_recent = f64::from(0.3_f32).min(noise / f64::from(squares(&recent))) as f32;
+        let of_residual = f64::from(0.02_f32).min(noise / (energy(&self.residual) / input_energy));
+        let size = input_energy.sqrt();
+        let paid = each(|i| {
+            let own = times(input[i], 1.0 / size) + times(residual[i], of_residual / size);
+            recent[i].mul_add(of_recent, own)
+        });
+
+        let is_sparse =
+            8 * count <= exist && grid::len(256, count) <= grid::len(format.levels, exist);
+        let levels = if is_sparse { 256 } else { format.levels };
+        let (scales, divided, divided_energy) = Scales::divide(&paid, &live, format);
+        let mut values = Vec::from_iter((0..LEN).filter(|&i| live[i]).map(|i| divided[i]));
+        values.resize(count.next_multiple_of(16), 0.0);
+        rotation::rotate(&mut values, format.key, false);
+        let (packed, overlap) = grid::quantize(levels, &mut values, divided_energy);
+        let factor = (size * f64::from(divided_energy / overlap)).to_bits();
+        let code = ((factor + (draw(format.key, u64::MAX) >> 19)) >> 45) - (767 << 7);
+        let factor = f64::from_bits((code + (767 << 7)) << 45);
+
+        rotation::rotate(&mut values, format.key, true);
+        let mut values = values.into_iter();
+        let shape =
+            each(|i| if live[i] { scales.multiply(values.next().unwrap(), i) } else { 0.0 });
+        self.sent = each(|i| times(shape[i], factor));
+        let errors = each(|i| input[i] - self.sent[i]);
+        let relative = each(|i| times(errors[i], 1.0 / size));
+        self.residual = each(|i| self.residual[i] + errors[i]);
+        let kept = each(|i| recent[i].mul_add(0.98 - 1.0, self.recent[i]));
+        self.recent = each(|i| half::bf16::from_f32(kept[i] + relative[i]).to_f32());
+
+        let error = child.map_or(0.0, |it| it.error) + f64::from(squares(&relative)) * size * size;
+        let sent_energy = f64::from(squares(&shape)) * factor * factor;
+        let share = ((error / sent_energy).to_bits() + (1 << 47)) >> 48;
+        let share = share.saturating_sub(1010 << 4).min(255);
+        self.error = f64::from_bits((share + (1010 << 4)) << 48) * sent_energy;
+        [&(code as u16).to_le_bytes()[..], &[share as u8], &scales.bytes(), &packed].concat()
+    }
+}
+
+pub fn each(value: impl FnMut(usize) -> f32) -> Vec<f32> {
+    (0..LEN).map(value).collect()
+}
+
+pub fn count(flags: &[bool]) -> usize {
+    flags.iter().filter(|&&flag| flag).count()
+}
+
+/// By two factors that float32 can hold, of which the second is a power of two.
+fn times(value: f32, factor: f64) -> f32 {
+    let power = 2_f64.powi((((factor.to_bits() >> 52) as i32 - 1023) / 2).clamp(-126, 126));
+    value * (factor / power) as f32 * power as f32
+}
+
+/// Down each column.
+pub fn column_squares(tile: &[f32]) -> [f32; SIDE] {
+    let mut sums = [0.0; SIDE];
+    tile.iter()
+        .enumerate()
+        .for_each(|(i, value)| sums[i % SIDE] = value.mul_add(*value, sums[i % SIDE]));
+    sums
+}
+
+pub fn squares(tile: &[f32]) -> f32 {
+    let sums = column_squares(tile);
+    halves((0..16).map(|i| (sums[i] + sums[i + 16]) + (sums[i + 32] + sums[i + 48])).collect())
+}
+
+/// Adds the upper half to the lower until one is left.
+pub fn halves(mut values: Vec<f32>) -> f32 {
+    while values.len() > 1 {
+        let upper = values.split_off(values.len() / 2);
+        values.iter_mut().zip(upper).for_each(|(lower, upper)| *lower += upper);
+    }
+    values[0]
+}
+
+/// In float64 where float32 would not do.
+fn energy(tile: &[f32]) -> f64 {
+    let narrow = f64::from(squares(tile));
+    if (2_f64.powi(-80)..2_f64.powi(127)).contains(&narrow) {
+        return narrow;
+    }
+    let lane =
+        |lane| tile.iter().skip(lane).step_by(16).map(|&it| f64::from(it).powi(2)).sum::<f64>();
+    (0..16).map(lane).sum()
+}

@@ -1,0 +1,119 @@
+//! A tile's row and column scales.
+
+use crate::SIDE;
+use crate::hop::{Format, column_squares, count, each, squares};
+
+/// The columns' scales, or the rows'.
+#[derive(Clone)]
+struct Side {
+    ladder: usize,
+    rungs: [usize; SIDE],
+    /// Those that are sent, and the bits of each.
+    sent: Vec<usize>,
+    bits: usize,
+}
+
+fn halvings(ladder: usize, rung: f64) -> f64 {
+    8.0 * (-((15 - ladder) as f64) / 2.0).exp2() * (rung / 7.0) * (1.0 + rung / 7.0) / 2.0
+}
+
+impl Side {
+    /// `line` gives a value's row or column.
+    fn even(live: &[bool], exists: &[bool], bits: usize, line: fn(usize) -> usize) -> Self {
+        let lines = |flags: &[bool]| {
+            let mut has_any = [false; SIDE];
+            (0..flags.len()).for_each(|i| has_any[line(i)] |= flags[i]);
+            Vec::from_iter((0..SIDE).filter(|&at| has_any[at]))
+        };
+        let pays = |flags| lines(flags).len() > 1 && count(flags) >= 8 * lines(flags).len();
+        let sent = if bits > 0 && pays(live) && pays(exists) { lines(live) } else { Vec::new() };
+        Self { ladder: 0, rungs: [0; SIDE], sent, bits }
+    }
+
+    fn fitted(&self, energies: [f32; SIDE]) -> Self {
+        if self.sent.is_empty() {
+            return self.clone();
+        }
+        let most = energies.into_iter().fold(0.0, f32::max);
+        let least = energies.into_iter().filter(|&it| it > 0.0).fold(most, f32::min).next_down();
+        let energy = |halvings: f64| (-halvings / 0.375).exp2() as f32;
+        let reaching = |least: f32, most: f32| {
+            (0..15).filter(|&ladder| least < energy(1.2 * halvings(ladder, 7.0)) * most).count()
+        };
+        if self.bits == 1 {
+            let rungs = energies.map(|it| if it < least.sqrt() * most.sqrt() { 7 } else { 0 });
+            let mean = |rung| {
+                let group = || (0..SIDE).filter(|&i| rungs[i] == rung && energies[i] > 0.0);
+                group().map(|i| energies[i]).sum::<f32>() / group().count() as f32
+            };
+            return Self { ladder: reaching(mean(7), mean(0)), rungs, ..self.clone() };
+        }
+        let ladder = reaching(least, most);
+        let rungs = energies.map(|it| {
+            let is_below = |&rung: &u8| it < energy(halvings(ladder, f64::from(rung) + 0.6)) * most;
+            let rung = (0..7).filter(is_below).count();
+            if self.bits == 2 { [0, 0, 0, 3, 3, 5, 5, 7][rung] } else { rung }
+        });
+        Self { ladder, rungs, ..self.clone() }
+    }
+
+    fn scale(&self, at: usize) -> f32 {
+        (-halvings(self.ladder, self.rungs[at] as f64)).exp2() as f32
+    }
+
+    fn inverse(&self, at: usize) -> f32 {
+        halvings(self.ladder, self.rungs[at] as f64).exp2() as f32
+    }
+}
+
+pub struct Scales {
+    columns: Side,
+    rows: Side,
+}
+
+impl Scales {
+    /// Also gives the divided tile, and its energy.
+    pub fn divide(tile: &[f32], live: &[bool], format: &Format) -> (Self, Vec<f32>, f32) {
+        let side = |bits, line| Side::even(live, &format.exists, bits, line);
+        let even =
+            Self { columns: side(format.column_bits, |i| i % SIDE), rows: side(3, |i| i / SIDE) };
+        let columns = even.columns.fitted(column_squares(tile));
+        let across = each(|i| tile[i] * columns.inverse(i % SIDE));
+        let energies: [f32; SIDE] =
+            std::array::from_fn(|row| squares(&across[SIDE * row..][..SIDE]));
+        let rows = even.rows.fitted(energies);
+        let energy =
+            (0..SIDE).map(|row| energies[row] * rows.inverse(row) * rows.inverse(row)).sum();
+        let divided = each(|i| across[i] * rows.inverse(i / SIDE));
+        let scales = Self { columns, rows };
+
+        let live_rows = live.chunks(SIDE).filter(|row| row.contains(&true)).count();
+        let live_columns = (0..SIDE).filter(|&at| live[at..].iter().step_by(SIDE).any(|&it| it));
+        let is_scattered = count(live) != live_rows * live_columns.count();
+        let gain = squares(&each(|i| scales.multiply(f32::from(live[i]), i))) / count(live) as f32;
+        if (is_scattered || format.column_bits == 2) && energy * gain > 1.1 * squares(tile) {
+            return (even, tile.to_vec(), squares(tile));
+        }
+        (scales, divided, energy)
+    }
+
+    pub fn multiply(&self, value: f32, at: usize) -> f32 {
+        value * self.columns.scale(at % SIDE) * self.rows.scale(at / SIDE)
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        let (sides, mut bits) = ([&self.columns, &self.rows], Vec::new());
+        if sides.iter().all(|side| side.sent.is_empty()) {
+            return Vec::new();
+        }
+        let mut push =
+            |value: usize, count: usize| bits.extend((0..count).map(|bit| value >> bit & 1));
+        sides.iter().for_each(|side| push(side.ladder, 4));
+        for side in sides {
+            side.sent.iter().for_each(|&at| push(side.rungs[at] >> (3 - side.bits), side.bits));
+        }
+        bits.chunks(8)
+            .map(|bits| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | bit as u8))
+            .collect()
+    }
+}

@@ -13,6 +13,7 @@ use crate::message::{Marks, Message, OWNER, Reader};
 use crate::random::Key;
 use crate::settings::Settings;
 use crate::simd::{Level, with_standard_floats};
+use crate::sketch::Sketches;
 use crate::state::{SharedState, StateError};
 
 /// The votes add up the errors of so many tensors in each step, in turn.
@@ -28,6 +29,7 @@ pub struct Codec {
     key: Key,
     /// What this attempt has absorbed. Unlike a measure, the marks are the same on every member.
     found: Vec<Mutex<(Measure, Marks)>>,
+    sketches: Mutex<Sketches>,
     fates: Vec<Fate>,
     /// See [`Encoder`] for these two.
     is_zero: Vec<OnceLock<bool>>,
@@ -53,6 +55,7 @@ impl Codec {
             level,
             key: Key(seed),
             found: tensors.iter().map(|_| Mutex::default()).collect(),
+            sketches: Mutex::default(),
             fates: vec![Fate::Counts; tensors.len()],
             is_zero: vec![OnceLock::new(); tensors.len()],
             delivers_all: false,
@@ -97,6 +100,7 @@ impl Codec {
 
     fn begin_as(&mut self, delivers_all: bool) {
         self.found.fill_with(Mutex::default);
+        self.sketches = Mutex::default();
         self.fates.fill(Fate::Counts);
         self.is_zero.fill_with(OnceLock::new);
         self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
@@ -171,13 +175,19 @@ impl Codec {
 
     /// Takes in what a job of this attempt has found, here or in a copy of this codec.
     pub fn absorb(&self, findings: &Findings) {
-        for (tensor, part, theirs) in &findings.0 {
+        for (tensor, part, theirs) in &findings.tensors {
             let (measure, marks) = &mut *self.found(*tensor);
             measure.add(part);
             marks.is_absent |= theirs.is_absent;
             marks.is_discarded |= theirs.is_discarded;
             marks.is_unjudged |= theirs.is_unjudged;
         }
+        self.sketches.lock().unwrap_or_else(PoisonError::into_inner).add(&findings.sketches);
+    }
+
+    /// Of this attempt.
+    pub fn sketches(&self) -> Sketches {
+        *self.sketches.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn found(&self, tensor: usize) -> MutexGuard<'_, (Measure, Marks)> {

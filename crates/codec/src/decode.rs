@@ -43,7 +43,11 @@ pub fn decode<'a>(
             None => simd::run(level, Floats(run.values.len(), reader.plain, sink, work)),
             Some(_) => simd::run(level, Tiles(&run, &mut reader, sink, work)),
         };
-        findings.0.push((run.tensor, Measure { sum_energy, ..Measure::default() }, reader.marks));
+        findings.tensors.push((
+            run.tensor,
+            Measure { sum_energy, ..Measure::default() },
+            reader.marks,
+        ));
     }
     findings
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::accounts::{Accounts, Balances, ChecksumOf};
 use crate::hop::Hop;
-use crate::job::{Job, Outcome, Scratch};
+use crate::job::{Job, Outcome, Scratch, Sketcher};
 use crate::layout::{Layout, Run};
 use crate::measure::Findings;
 use crate::memory::{Largest, Source};
@@ -170,6 +170,11 @@ impl Encoder<'_> {
                     recent: cast_slice_mut(&mut job.staged_recent[recent]),
                 },
                 scratch,
+                sketcher: (!layout.tensors()[run.tensor].exact).then_some(Sketcher {
+                    sketches: &mut encoded.findings.sketches,
+                    key: step_key.child(u64::MAX),
+                    is_owner: job.sender == OWNER,
+                }),
                 outcome: Outcome::default(),
             };
             writer.begin_run();
@@ -194,7 +199,7 @@ impl Encoder<'_> {
             if job.sender != OWNER {
                 outcome.measure.added_energy = outcome.measure.error_energy;
             }
-            encoded.findings.0.push((run.tensor, outcome.measure, Marks::default()));
+            encoded.findings.tensors.push((run.tensor, outcome.measure, Marks::default()));
             encoded.checksum = encoded.checksum.wrapping_add(outcome.checksum);
             encoded.residual_energy += outcome.measure.residual_energy;
             read_checksum = read_checksum.wrapping_add(outcome.read_checksum);

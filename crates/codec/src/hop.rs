@@ -58,6 +58,7 @@ impl Kernel for Hop<'_, '_, '_> {
             codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
             let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
             job.stage_accounts::<V>(window);
+            job.sketch_sent::<V>(window);
 
             header::write_error((their_error + error) / sent_energy, bytes);
             let Outcome { measure, has_sent, .. } = &mut job.outcome;
@@ -162,7 +163,8 @@ fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, m
     }));
 }
 
-/// Adds the error of a tile's `bytes` to both accounts. Gives its energy, and that of what was sent.
+/// Adds the error of a tile's `bytes` to both accounts, and makes the input what was sent. Gives
+/// the energies of the two.
 #[inline(always)]
 fn book<V: Vector>(
     Scratch { input, balances, work }: &mut Scratch,
@@ -174,6 +176,7 @@ fn book<V: Vector>(
         let (per_size, mut errors) = (Factor::new(1.0 / size), Squares::<V>::new());
         let each = inlined!(|row: usize, sent| {
             let error = plus(get::<V>(input, row), -1.0, sent);
+            set(input, row, sent);
             add_to(&mut balances.residual, row, error);
             add_to(&mut balances.recent, row, per_size.times(error));
             errors.add(per_size.times(error));

@@ -9,7 +9,9 @@ use crate::layout::Run;
 use crate::measure::Measure;
 use crate::memory::{Ahead, Row, Source, get, read_row, set, times};
 use crate::message::Reader;
+use crate::random::Key;
 use crate::simd::{Vector, inlined, unrolled};
+use crate::sketch::Sketches;
 use crate::tile::Work;
 use crate::tiling::{ACROSS, Tile, Window};
 
@@ -29,7 +31,16 @@ pub struct Job<'a, 'b> {
     pub accounts: Accounts<&'a [u8]>,
     pub staged: Accounts<&'a mut [u8]>,
     pub scratch: &'a mut Scratch,
+    /// `None` for an exact tensor.
+    pub sketcher: Option<Sketcher<'a>>,
     pub outcome: Outcome,
+}
+
+pub struct Sketcher<'a> {
+    pub sketches: &'a mut Sketches,
+    /// The same on all members.
+    pub key: Key,
+    pub is_owner: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +68,20 @@ impl Job<'_, '_> {
             squares.energy_of(&input[..ACROSS * window.height])
         }));
         self.outcome.measure.gradient_energy += energy;
+        if let Some(Sketcher { sketches, key, .. }) = &mut self.sketcher {
+            let key = key.child(self.run.place_of(&window) as u64);
+            sketches.gradient.add_tile::<V>(&self.scratch.input[..ACROSS * window.height], key);
+        }
         energy
+    }
+
+    /// The input has become what was sent.
+    #[inline(always)]
+    pub fn sketch_sent<V: Vector>(&mut self, window: Window) {
+        if let Some(Sketcher { sketches, key, is_owner: true }) = &mut self.sketcher {
+            let key = key.child(self.run.place_of(&window) as u64);
+            sketches.delivered.add_tile::<V>(&self.scratch.input[..ACROSS * window.height], key);
+        }
     }
 
     #[inline(always)]

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::message::Marks;
+use crate::sketch::Sketches;
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,4 +43,7 @@ impl Measure {
 /// What one job has found, by tensor. Any copy of a codec may have done the job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[must_use = "the codec learns nothing of a job until it absorbs its findings"]
-pub struct Findings(pub(crate) SmallVec<[(usize, Measure, Marks); 16]>);
+pub struct Findings {
+    pub(crate) tensors: SmallVec<[(usize, Measure, Marks); 16]>,
+    pub(crate) sketches: Sketches,
+}

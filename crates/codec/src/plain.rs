@@ -58,6 +58,7 @@ impl Kernel for Plain<'_, '_> {
             if !sent_energy.is_finite() {
                 return None;
             }
+            job.sketch_sent::<V>(window);
             match sends {
                 Sends::All => job.staged.clear::<V>(window),
                 Sends::Live => {

@@ -3,7 +3,10 @@
 //! One member's part says little about a tensor, since the owner of a stripe makes half its error.
 //! Yet every tensor in every vote would slow the commit. So a few tensors are counted each step.
 
-use ringsum_codec::{Codec, MEASURED_TENSORS, Measure};
+use std::array::from_fn;
+use std::ops::Range;
+
+use ringsum_codec::{BUCKETS, Codec, MEASURED_TENSORS, Measure, Sketches};
 use ringsum_protocol::{Gradients, Summary};
 
 use crate::backend::Sums;
@@ -13,6 +16,15 @@ use crate::backend::Sums;
 const RESOLUTION: f64 = 4.0;
 /// However few the values, an error of up to this many times the true sum's energy is reported.
 const LEAST_RANGE: f64 = 16.0;
+/// An error below this share of the gradients' energy is lost in the sketches' rounding.
+const ROUNDING: f64 = 1e-11;
+/// The buckets of an error that is spread out are Gaussian, with a kurtosis of 3 ± 0.4. Over this
+/// range the sketches take over: at its end, the error lies in about as many values as there are buckets.
+const KURTOSIS: Range<f64> = 4.0..6.0;
+/// Over this range of a model's size, the members' energies take over.
+const FEW_VALUES: Range<f64> = BUCKETS as f64..4.0 * BUCKETS as f64;
+/// By chance, a sketch's energy is off by this factor in under one step of a million.
+const MOST_OFF: f64 = 2.0;
 
 pub struct Report {
     /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
@@ -43,8 +55,70 @@ impl Report {
 
 /// From all members' `totals`, and the energy of the sums that were `delivered`.
 pub(crate) fn error_of_step(totals: &Summary, delivered: f64, values: usize) -> f64 {
-    let true_sum = delivered - totals.added_energy;
-    relative_error(totals.error_energy, true_sum, totals.gradients.energy(), values)
+    let (error, true_sum) = (totals.error_energy, delivered - totals.added_energy);
+    let gradients = totals.gradients.energy();
+    let sketched =
+        Sketched::new(totals, delivered, values).filter(|_| error.abs() > ROUNDING * gradients);
+    match sketched {
+        Some(sketched) => sketched.correct(error, true_sum, resolution(error, values)),
+        None => relative_error(error, true_sum, gradients, values),
+    }
+}
+
+/// What the sketches say of a step. They know each energy to about 12%, and far better if it lies
+/// in a few values. The members' energies are the other way round: they leave out how the members'
+/// errors overlap, which evens out only over many values.
+struct Sketched {
+    error: f64,
+    true_sum: f64,
+    /// From 0 if the error is spread over many values, to 1 if it lies in a few.
+    weight: f64,
+}
+
+impl Sketched {
+    /// `None` if there are no sketches, or they have overflowed, or the true sums are zero.
+    fn new(totals: &Summary, delivered: f64, values: usize) -> Option<Self> {
+        let [gradients, sums] = totals.sketches.each_ref().map(|it| it.as_flattened().iter());
+        let (mut error, mut true_sum, mut fourths) = (0.0, 0.0, 0.0);
+        for (&gradient, &sum) in gradients.zip(sums) {
+            let square = (f64::from(sum) - f64::from(gradient)).powi(2);
+            (error, fourths) = (error + square, fourths + square * square);
+            true_sum += f64::from(gradient).powi(2);
+        }
+        let kurtosis = BUCKETS as f64 * fourths / (error * error).max(f64::MIN_POSITIVE);
+        let along = |at: f64, range: Range<f64>| (at - range.start) / (range.end - range.start);
+        let weight = along(kurtosis, KURTOSIS).max(1.0 - along(values as f64, FEW_VALUES));
+        (true_sum > 0.0 && (error + true_sum).is_finite()).then_some(Self {
+            error: error * delivered,
+            true_sum: true_sum * delivered,
+            weight: if error == 0.0 { 1.0 } else { weight.clamp(0.0, 1.0) },
+        })
+    }
+
+    /// The relative error, given the members' estimates. That of the sum is lost below `resolution`.
+    fn correct(&self, error: f64, true_sum: f64, resolution: f64) -> f64 {
+        let blend = |estimate: f64, sketched: f64| {
+            let is_possible = (sketched / MOST_OFF..=sketched * MOST_OFF).contains(&estimate);
+            if is_possible { estimate + self.weight * (sketched - estimate) } else { sketched }
+        };
+        let is_lost = self.true_sum < resolution;
+        blend(error, self.error)
+            / if is_lost { self.true_sum } else { blend(true_sum, self.true_sum) }
+    }
+}
+
+fn resolution(error: f64, values: usize) -> f64 {
+    error / ((values as f64).sqrt() / RESOLUTION).max(LEAST_RANGE)
+}
+
+/// One member's part of a summary's sketches.
+pub(crate) fn sketches(codec: &Codec, measures: &[Measure]) -> [[[f32; 32]; 4]; 2] {
+    let norm = measures.iter().map(|measure| measure.sum_energy).sum::<f64>().sqrt();
+    let Sketches { gradient, delivered } = codec.sketches();
+    [gradient, delivered].map(|sketch| {
+        let relative = |bucket: f64| if norm > 0.0 { (bucket / norm) as f32 } else { 0.0 };
+        from_fn(|part| from_fn(|i| relative(sketch.buckets()[32 * part + i])))
+    })
 }
 
 /// The `error` over the energy of the `true_sum`, which is an estimate.
@@ -52,7 +126,7 @@ pub(crate) fn error_of_step(totals: &Summary, delivered: f64, values: usize) -> 
 /// Where the `gradients` cancel so well that the estimate says nothing, the result is a lower bound.
 /// Where a flush has drowned them, their own energy stands in, unless it is zero for unknown.
 fn relative_error(error: f64, true_sum: f64, gradients: f64, values: usize) -> f64 {
-    let known = error / ((values as f64).sqrt() / RESOLUTION).max(LEAST_RANGE);
+    let known = resolution(error, values);
     let least = if gradients > 0.0 { known.min(gradients) } else { known };
     if error == 0.0 { 0.0 } else { error / true_sum.max(least) }
 }
@@ -64,7 +138,7 @@ pub struct Turn([Option<(usize, usize)>; MEASURED_TENSORS]);
 impl Turn {
     pub(crate) fn of(codec: &Codec) -> Self {
         let mut tensors = codec.in_turn().map(|it| (it, codec.layout().tensor_values(it).len()));
-        Self(std::array::from_fn(|_| tensors.next()))
+        Self(from_fn(|_| tensors.next()))
     }
 
     fn figures(&self, summary: &Summary) -> impl Iterator<Item = (usize, [f32; 2])> + use<> {

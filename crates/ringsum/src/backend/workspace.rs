@@ -485,6 +485,7 @@ impl Backend for Workspace {
         measures.iter_mut().for_each(|it| it.error_energy -= it.held_error);
         let sums = Sums { written_off: self.written_off.clone(), ..self.sums(measures) };
         let mut summary = report::summarize(&sums.measures, &sums.turn);
+        summary.sketches = report::sketches(&self.codec, &sums.measures);
         summary.residual_energy += *self.waiting_energy.lock();
         (sums, summary)
     }

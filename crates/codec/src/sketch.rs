@@ -1,0 +1,79 @@
+//! A count sketch: a few sums with random signs, from which the energy of any values can be told.
+//!
+//! Sketches are linear. So all members' sketches of their gradients add up to one of the true sum,
+//! which no member has. That tells a step's error where adding up the members' energies cannot:
+//! if a few values hold most of it. See `journal/a-true-report.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::random::{Key, signs};
+use crate::simd::{LANES, Line, Vector, inlined};
+
+/// The energy of a sketch is that of its values to within the root of 2 over this.
+pub const BUCKETS: usize = 128;
+const VECTORS: usize = BUCKETS / LANES;
+
+/// The buckets come in four parts, since serde stops at arrays of 32.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sketch([[f64; BUCKETS / 4]; 4]);
+
+impl Sketch {
+    pub fn buckets(&self) -> &[f64] {
+        self.0.as_flattened()
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        let pairs = self.0.as_flattened_mut().iter_mut().zip(other.buckets());
+        pairs.for_each(|(bucket, other)| *bucket += other);
+    }
+
+    /// Adds a tile's rows. All members must give the same `key` for it.
+    #[inline(always)]
+    pub(crate) fn add_tile<V: Vector>(&mut self, lines: &[Line], key: Key) {
+        V::call(inlined!(move || {
+            let (draw, mut sums) = (key.draw(0), [V::splat(0.0); VECTORS]);
+            let signs = signs(draw, lines.len());
+            for (turn, (lines, signs)) in
+                lines.chunks(VECTORS).zip(signs.chunks(VECTORS)).enumerate()
+            {
+                // Two rows fill the buckets. The next two find them moved, so a column is spread out.
+                let distance = turn & turn.wrapping_neg();
+                let old = sums;
+                for i in 0..VECTORS {
+                    sums[i] = match distance {
+                        1 => old[i].exchange(1),
+                        2 => old[i].exchange(2),
+                        4 => old[i].exchange(4),
+                        8 => old[i].exchange(8),
+                        _ => old[i ^ 1],
+                    };
+                    if let (Some(line), Some(signs)) = (lines.get(i), signs.get(i)) {
+                        sums[i] = V::load(&line.0).mul_add(V::load(signs), sums[i]);
+                    }
+                }
+            }
+            let (first, buckets) = ((draw >> 32) as usize, self.0.as_flattened_mut());
+            for i in 0..VECTORS {
+                let (to, sums) = (LANES * (first.wrapping_add(i) % VECTORS), sums[i].to_array());
+                for lane in 0..LANES {
+                    buckets[to + lane] += f64::from(sums[lane]);
+                }
+            }
+        }))
+    }
+}
+
+/// What one member adds to a step's sketches. They leave out the exact tensors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sketches {
+    pub gradient: Sketch,
+    /// Of the sums that it owns.
+    pub delivered: Sketch,
+}
+
+impl Sketches {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.gradient.add(&other.gradient);
+        self.delivered.add(&other.delivered);
+    }
+}

@@ -1,4 +1,4 @@
-"""What stock DDP does with its own error feedback at a resume, to compare with a write-off."""
+"""What stock DDP does with its own error feedback, to compare with a write-off."""
 
 import torch
 import torch.distributed as dist
@@ -33,3 +33,22 @@ def test_stock_powersgd_loses_all_errors_but_rank_0s_at_a_resume_and_repeats_tha
     )
     assert torch.equal(first_resumed, first) and torch.equal(second_resumed, first)
     assert (second_resumed - second).norm() > second.norm() > 0
+
+
+def test_stock_powersgd_does_not_keep_the_older_error_through_a_skipped_step(tmp_path):
+    dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
+    try:
+        model = nn.parallel.DistributedDataParallel(nn.Linear(64, 64, bias=False))
+        state = power.PowerSGDState(None, start_powerSGD_iter=2)
+        model.register_comm_hook(state, power.powerSGD_hook)
+        random, errors = torch.Generator().manual_seed(0), []
+        for size in 1, 1, 1, 1, 0, 100:  # No optimizer takes the last two.
+            model.zero_grad()
+            gradient = size * torch.randn(64, 64, generator=random)
+            (model(torch.eye(64)) * gradient).sum().backward()
+            errors += [each.clone() for each in state.error_dict.values()]
+    finally:
+        dist.destroy_process_group()
+    older, after_zeros, after_a_spike = errors[-3:]
+    assert (after_zeros - older).norm() > 0.1 * older.norm(), "that part went with the step"
+    assert (after_a_spike - older).norm() > 10 * older.norm(), "later steps get the spike"

@@ -72,12 +72,12 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 - **The flush of a ring that all leave came a round late**, after the round that counted them. The simulator found it. A roll with no stayer now asks for it.
 - **A damaged residual was lost whole.** The leaver's last step left some chunks unread, so the damage showed only in the hand-over. That step now reads them all.
 - **A refusal counts leavers too.** The checker had assumed that a leaver always relays a step.
+- **A leaver [took a turnover for the job's end](bugs/a-leaver-misses-a-turnover.md).** It now asks the store.
 - **"Two steps" is no longer exact.** Two tests stopped stepping after the second, and their leavers waited in vain.
 
 ## What is left
 
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
 - A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
-- A leaver that misses the view which lets it go, until all the other members of its last ring have gone too, takes the job for ended. It writes its residual off aloud. That was seen once in about 1,000 leaves amid crashes.
-- [Two new seeds fail in the simulator](bugs/two-new-seeds-fail-in-the-simulator.md), as they do at 366eaa30.
+- A leaver that is cut off from the members for over 6 s gives up, aloud, as any call does, though it may have time left.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

@@ -134,6 +134,28 @@ def test_a_restart_gets_back_what_did_not_fit_in_its_heirs_room(job: Job) -> Non
     assert (heir.residuals()["weight"] == own + (owed - rest)).all() and not heir.write_offs
 
 
+def test_what_a_killed_leaver_has_left_is_written_off_once_and_never_comes_back(job: Job) -> None:
+    """As above, but its restart comes after `write_off_after`."""
+    shapes = {"weight": (17_000, 4_100)}
+    settings = {"min_workers": 1, "heartbeat_timeout": 30, "write_off_after": 2}
+    heir, leaver = rings = job.found(2, shapes, **settings)
+    given = {"weight": np.random.default_rng(0).standard_normal(shapes["weight"], np.float32)}
+    job.each(rings, lambda ring: ring.allreduce(given))
+    own, owed = (ring.residuals()["weight"] for ring in rings)
+    leaving = job.start(leaver.leave, math.inf)
+    until(lambda: not heir.begin().finish().skipped[1:])
+    until(lambda: heir.begin().finish() and (heir.residuals()["weight"] != own).any())
+    crash(leaver)
+    leaving.exception()
+    until(lambda: heir.write_offs)
+    restart = job.join("w1", shapes, workers=2, **settings)
+    job.each([heir, restart], lambda ring: [list(ring.catch_up()), ring.begin().finish()])
+    now = heir.residuals()["weight"]
+    assert ((now == own) | (now == own + owed)).all() and not restart.residuals()["weight"].any()
+    [lost], rest = heir.write_offs, owed[now == own].astype(np.float64)
+    assert (lost.worker, lost.norm) == ("w1", pytest.approx(np.linalg.norm(rest), rel=0.05))
+
+
 def test_a_debt_far_above_the_steps_is_written_off_aloud_and_not_inherited(job: Job) -> None:
     *others, leaver = rings = job.found(3, tuning={"stale_above": 16})
     for scale in [1] * 8 + [1e4, 1, 1]:

@@ -67,6 +67,7 @@ pub enum Cause {
     Stuck,
     JobGone,
     LastRoundLost,
+    OnlyLeavers,
     NoDonor,
 }
 

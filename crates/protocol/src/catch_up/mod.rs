@@ -648,7 +648,8 @@ impl<S: Kept> CatchUp<S> {
         // Our window moves on only while our caller replays.
         let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };
         let missed_until = worker.rank().map_or(u64::MAX, |_| worker.view().start.round);
-        let is_fetching = self.ring.is_some() && !(self.needs_snapshot() || self.replay.is_stuck());
+        let is_fetching = self.ring.is_some()
+            && !(self.needs_snapshot() || self.replay.is_stuck() || worker.has_stepped_out());
         let unfetched = next + self.replay.rounds_ready()..missed_until.min(next + reach);
         if is_fetching { unfetched } else { 0..0 }
     }

@@ -251,3 +251,14 @@ fn a_ring_that_steps_as_fast_as_a_worker_replays_admits_it_however_short_its_ste
         assert!(is_admitted, "{rounds_a_poll}");
     }
 }
+
+#[test]
+fn nobody_waits_for_a_leaver_of_its_machine_to_fetch_a_round() {
+    let mut job = Job::new(4, 2, 3);
+    let leaver = &mut job.nodes[5].0;
+    leaver.leave(Duration::ZERO);
+    leaver.tick(Duration::ZERO);
+    assert!(leaver.has_stepped_out());
+    job.run();
+    assert_eq!([4, 5].map(|index| job.nodes[index].0.position().round), [3, 0]);
+}

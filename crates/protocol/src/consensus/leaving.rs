@@ -11,7 +11,6 @@ use super::staying::WayOut;
 use super::{Consensus, Phase};
 use crate::decide::Proposal;
 use crate::message::Body;
-use crate::reports::Reports;
 use crate::roll::Roll;
 use crate::view::{Reason, ResidualVersion, View};
 
@@ -31,6 +30,7 @@ pub(super) enum Leaving {
 /// So many members are told that a leaver gives up.
 const TOLD_OF_GIVING_UP: usize = 2;
 const TELL_EVERY: Duration = Duration::from_millis(100);
+const ASK_STORE_EVERY: Duration = Duration::from_millis(500);
 
 /// A view that lets us go has taken effect by our acknowledgement, which the others may lack.
 #[derive(Clone, Copy, Debug)]
@@ -127,17 +127,40 @@ impl Consensus {
     /// Whether the ring needs us no longer. A store that has forgotten would need our
     /// acknowledgement of the next view, so we stay for that, unless nobody else does.
     pub fn has_left(&self) -> bool {
-        let stays = |reports: &Reports, rank| {
-            reports.excused.get(&rank) != Some(&Reason::Left) && !reports.dead().contains(rank)
-        };
         self.has_stepped_out()
             && match &self.phase {
-                Phase::Stopped(change) => {
-                    !(0..self.view.members.len()).any(|rank| stays(&change.reports, rank))
+                Phase::Stopped(_) => {
+                    self.is_deserted() && (self.stay.is_job_over || !self.leaves_with_a_debt())
                 }
                 Phase::Stepping(_) => false,
                 Phase::Outside => self.farewell.is_none() && !self.leaves_with_a_debt(),
             }
+    }
+
+    /// Whether every member of our stopped ring has left or died.
+    fn is_deserted(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let (excused, dead) = (&change.reports.excused, change.reports.dead());
+        (0..self.view.members.len())
+            .all(|rank| excused.get(&rank) == Some(&Reason::Left) || dead.contains(rank))
+    }
+
+    /// Those members may have gone only after later rings, which we have missed, had replaced them.
+    /// So the store must say that there is no heir, in a read that begins after they have gone.
+    fn ask_whether_job_is_over(&mut self, now: Duration) {
+        if !(self.leaving == Leaving::HandsOver && self.is_deserted()) {
+            (self.stay.deserted_at, self.stay.is_job_over) = (None, false);
+            return;
+        }
+        let since = *self.stay.deserted_at.get_or_insert(now);
+        if self.store_watched < since || now >= self.store_watched + ASK_STORE_EVERY {
+            self.read_store(now);
+        }
+    }
+
+    /// Our last read of the store has found our own view there.
+    pub(super) fn note_no_later_view(&mut self) {
+        self.stay.is_job_over = self.stay.deserted_at.is_some_and(|at| at <= self.store_watched);
     }
 
     /// Whether we need the step after this one to be a flush.
@@ -177,6 +200,7 @@ impl Consensus {
     /// This comes before any further attempt, in which to relay would give us a residual again.
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         self.tick_farewell(now);
+        self.ask_whether_job_is_over(now);
         self.stay.until.take_if(|until| now >= *until);
         self.cast_withheld_vote(now);
         if self.is_needed() || self.may_be_the_last() {

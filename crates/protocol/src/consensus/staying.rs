@@ -35,6 +35,10 @@ pub(super) struct Stay {
     pub hurry_at: Duration,
     /// Our residual has failed its checksum as we read it for an heir.
     pub is_damaged: bool,
+    /// Since when no member of our stopped ring has seemed to stay.
+    pub deserted_at: Option<Duration>,
+    /// The store has since shown that no ring has followed that one.
+    pub is_job_over: bool,
     /// Our vote on an attempt of leavers alone, while we wait for an absent worker.
     withheld: Option<Box<(Attempt, Vote, Roll)>>,
 }

@@ -167,6 +167,7 @@ impl Consensus {
             }
             Some(view) if view.ring == ours && !may_be_rolled_back => {
                 self.store_forgot = None;
+                self.note_no_later_view();
                 self.write_next_view(version, StoreState::Current, now);
             }
             Some(view) if view.ring == ours => {

@@ -243,6 +243,10 @@ impl Donor {
         self.joiners.retain(|joiner| joiner.peer != *from || joiner.snapshot != Some(id));
     }
 
+    pub fn holds_one_for(&self, wish: &Wish, now: Duration) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.suits(wish, now) && snapshot.is_done())
+    }
+
     /// Whether a snapshot of the caller's state as it is now would do, with the history after it.
     fn is_in_time(&self, wish: &Wish, call: &Call) -> bool {
         let round = call.seen.round;
@@ -528,6 +532,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked: true,
+            is_leaving: false,
             now,
         };
         let call =

@@ -141,7 +141,8 @@ impl Joiner {
         });
         search.tick(self.wish, context, outbox);
         if std::mem::take(&mut search.is_hopeless) {
-            outbox.push(Output::FirstModelLost);
+            let is_first = self.founders.is_some();
+            outbox.push(if is_first { Output::FirstModelLost } else { Output::OnlyLeavers });
         }
     }
 
@@ -297,6 +298,9 @@ impl Joiner {
                 match first_model.filter(|_| is_founder.is_some()) {
                     Some(manifest) => offer(manifest),
                     None if self.is_complete() || broadcast.is_some_and(Broadcast::is_origin) => {
+                        Reply::Now(Response::Unready)
+                    }
+                    None if self.founders.is_none() && self.download.is_some() => {
                         Reply::Now(Response::Unready)
                     }
                     None => Reply::Now(Response::Lacking),

@@ -215,6 +215,8 @@ pub enum Response {
     Overdue {
         times: u32,
     },
+    /// Its caller has called `leave()`, and its model has stood still since.
+    Leaving,
 }
 
 /// Why a request got no response.

@@ -63,6 +63,8 @@ pub struct Context<'a> {
     pub is_exchanging: bool,
     /// The ring cannot go on as it is.
     pub is_blocked: bool,
+    /// The caller has called `leave()`.
+    pub is_leaving: bool,
     pub now: Duration,
 }
 
@@ -88,6 +90,8 @@ pub enum Output {
     FirstModelLost,
     /// The members' states differ, and no majority says which is right.
     NoMajority,
+    /// The ring waits for us, and only leavers have come as far as its last step.
+    OnlyLeavers,
 }
 
 /// For the log.
@@ -414,6 +418,12 @@ impl Transfer {
         let polls = |call: &&Call| call.is_recent(context.now) && call.is_stuck(context);
         let call_or_poll = call.or(self.call.as_ref().filter(polls));
         Reply::Now(match *request {
+            Request::Offer { wish, .. }
+                if context.is_leaving && !self.donor.holds_one_for(&wish, context.now) =>
+            {
+                self.donor.release(from);
+                Response::Leaving
+            }
             Request::Offer { .. } if !context.is_caught_up => Response::Unready,
             Request::Offer { .. } if is_late && self.donor.held_bytes() == 0 => {
                 self.donor.release(from);
@@ -616,6 +626,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked,
+            is_leaving: false,
             now: Duration::ZERO,
         };
         let mut member = Transfer::default();

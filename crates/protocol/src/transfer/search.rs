@@ -17,7 +17,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// A failed save may have held the ring up, so each further one is asked for later.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
-/// How long everyone must lack the first model before it is taken for lost.
+/// How long everyone must lack the model before it is taken for lost.
 const LACKING_FOR: Duration = Duration::from_secs(3);
 
 pub struct Search {
@@ -38,7 +38,9 @@ pub struct Search {
     possible_holder: Option<String>,
     reassured: Duration,
     pub trouble: Option<String>,
-    /// The first model has died with its holders.
+    /// A worker of this pass has said that it is leaving.
+    has_met_leaver: bool,
+    /// The first model has died with its holders, or only leavers have a later one.
     pub is_hopeless: bool,
 }
 
@@ -59,6 +61,7 @@ impl Search {
             possible_holder: None,
             reassured: context.now,
             trouble: None,
+            has_met_leaver: false,
             is_hopeless: false,
         };
         search.begin_pass(context);
@@ -76,7 +79,13 @@ impl Search {
 
     fn end_pass(&mut self, context: &Context, outbox: &mut Outbox) {
         let (now, holder) = (context.now, self.possible_holder.take());
-        if self.founders.is_some() && now >= self.reassured + LACKING_FOR {
+        let has_met_leaver = std::mem::take(&mut self.has_met_leaver);
+        if self.founders.is_none() {
+            if holder.is_some() || !has_met_leaver || !waits_for_us_alone(context) {
+                self.reassured = now;
+            }
+            self.is_hopeless = now >= self.reassured + LACKING_FOR;
+        } else if now >= self.reassured + LACKING_FOR {
             self.reassured = now;
             match holder {
                 Some(name) => {
@@ -143,6 +152,11 @@ impl Search {
         let name = &from.name;
         match answer {
             Ok(Response::Lacking) | Err(Unreachable::Gone) => return self.move_on(),
+            Ok(Response::Leaving) if self.founders.is_none() => {
+                self.has_met_leaver = true;
+                self.trouble = Some(format!("{name} is leaving, and so can give no copy"));
+                return self.move_on();
+            }
             Err(Unreachable::Silent) => {
                 self.possible_holder = Some(name.clone());
                 return self.move_on();
@@ -154,7 +168,7 @@ impl Search {
                 self.trouble = Some(format!("{name} could not copy its state: {why}"));
                 self.move_on();
             }
-            Ok(Response::Unready) => self.move_on(),
+            Ok(Response::Unready | Response::Leaving) => self.move_on(),
             Ok(Response::Overdue { times }) if *times >= 1 << self.given_up.min(16) => {
                 self.given_up += 1;
                 self.trouble = Some(format!("{name} is stuck in copying its state"));
@@ -168,4 +182,11 @@ impl Search {
         self.reassured = now;
         self.possible_holder.get_or_insert_with(|| name.clone());
     }
+}
+
+/// Whether we are a member of a ring that could step, and no absent worker may bring a model back.
+fn waits_for_us_alone(Context { me, view, is_blocked, .. }: &Context) -> bool {
+    view.rank_of(me.incarnation).is_some()
+        && !is_blocked
+        && !view.absent.iter().any(|absentee| absentee.reason.may_return())
 }

@@ -249,6 +249,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked: false,
+            is_leaving: false,
             now,
         };
         let mut witnesses = Witnesses::new(&manifest, members, Effort::Slices, false, now);

@@ -12,6 +12,8 @@ use crate::transfer::{self, Notice, Progress, TICK, Transfer};
 const NO_MAJORITY: &str = "this worker takes no copy, since the members' states differ and no \
     majority says which is right. Keep what differs between workers out of the state; if it holds \
     no such thing, suspect a member's memory, and start the job again from a checkpoint";
+const ONLY_LEAVERS: &str = "this worker needs a copy of the model, and all that have its last \
+    step are leaving, and can give none; start the job again from a checkpoint";
 
 pub(super) struct Snapshots {
     pub machine: Transfer,
@@ -38,6 +40,9 @@ impl Snapshots {
                 transfer::Output::Reserve { bytes } => Output::ReserveSlice { bytes },
                 transfer::Output::Notice(notice) => log(notice),
                 transfer::Output::NoMajority => return Err(Error::Join(NO_MAJORITY.to_owned())),
+                transfer::Output::OnlyLeavers => {
+                    return Err(Error::RingDead(ONLY_LEAVERS.to_owned()));
+                }
                 transfer::Output::FirstModelLost => {
                     let line = "the first model has died with its holders, so the job is bootstrapped anew";
                     outbox.say(Level::Warning, line);

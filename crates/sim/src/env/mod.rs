@@ -41,6 +41,8 @@ pub struct Host {
     pub running: Option<Incarnation>,
     /// How far its latest process has come.
     pub round: u64,
+    /// That process keeps a model in step with the job, and could give a copy.
+    pub has_model: bool,
     pub paused: Range<Duration>,
     /// The longest that its process waits for a core.
     pub crawl: Option<Duration>,
@@ -156,6 +158,7 @@ impl Env {
             lives: 0,
             running: None,
             round: 0,
+            has_model: false,
             paused: Range::default(),
             crawl: None,
             file: ResidualFile::default(),

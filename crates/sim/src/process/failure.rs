@@ -23,6 +23,17 @@ impl Process {
         self.exit();
     }
 
+    /// Whether it still holds its residual, while a later ring that the store shows waits for that.
+    pub(super) fn has_forsaken_heirs(&self, env: &Env) -> bool {
+        let newest = env.checker.newest_view();
+        let mut members = newest.members.iter().map(|member| member.worker.incarnation);
+        self.consensus().leaves_with_a_debt()
+            && newest.ring.number > self.consensus().view().ring.number
+            && newest.leavers().any(|leaver| leaver.worker == self.me)
+            && members.any(|it| env.is_alive(it) && env.hosts[host_of(it)].has_model)
+            && env.store.vouches_for(newest.ring)
+    }
+
     fn has_had(&self, cause: Cause, env: &Env) -> bool {
         let (view, shares_model) = (self.consensus().view(), env.scenario.shares_model);
         let missed_load = || env.loads.iter().any(|&round| round >= self.toy.read().epoch());
@@ -67,6 +78,13 @@ impl Process {
                     !env.is_alive(worker) || env.hosts[host_of(worker)].round < view.start.round
                 })
             }
+            Cause::OnlyLeavers => {
+                let members = view.members.iter().map(|member| &member.worker);
+                members.chain(view.absent.iter().map(|it| &it.worker)).all(|worker| {
+                    !env.is_alive(worker.incarnation)
+                        || !env.hosts[host_of(worker.incarnation)].has_model
+                })
+            }
             Cause::NoDonor => env.now() >= self.started + env.scenario.join_timeout,
         }
     }
@@ -79,6 +97,7 @@ impl Cause {
             Error::JobGone => Self::JobGone,
             _ if says("every member of the job has died") => Self::JobGone,
             _ if says("every member that had step") => Self::LastRoundLost,
+            _ if says("are leaving, and can give none") => Self::OnlyLeavers,
             Error::TooFarBehind(_) => Self::TooFarBehind,
             _ if says("worker named") => Self::Namesake,
             _ if says("a NaN or an infinity") => Self::NonFinite,

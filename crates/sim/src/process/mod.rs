@@ -213,6 +213,8 @@ impl Process {
         self.attend(env);
         self.attend_lockstep(env);
         env.hosts[self.host()].round = self.consensus().position().round;
+        env.hosts[self.host()].has_model =
+            !(self.consensus().is_leaving() || self.worker.catch_up().needs_snapshot());
 
         let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
         if due < self.next_tick {

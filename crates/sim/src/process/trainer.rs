@@ -230,7 +230,11 @@ impl Process {
                         env.checker.cleared.insert(self.id());
                         env.stats.leaves += 1;
                     }
-                    _ => *env.stats.faults.entry(Harm::Close).or_default() += 1,
+                    result => {
+                        let is_early = result.is_ok() && self.has_forsaken_heirs(env);
+                        promise!("conservation", !is_early, "{:?} forsook its heirs", self.name);
+                        *env.stats.faults.entry(Harm::Close).or_default() += 1;
+                    }
                 }
                 return self.close(env);
             }

@@ -112,6 +112,7 @@ impl Worker {
             has_voted: is_on_wire,
             is_exchanging: is_on_wire,
             is_blocked: ring.is_blocked,
+            is_leaving: false,
             now,
         };
         (&mut self.transfer, context)
@@ -227,6 +228,7 @@ impl World {
                     self.note(format_args!("w{host} says {notice:?}"));
                 }
                 Output::NoMajority => panic!("no needless failure: w{host} finds no majority"),
+                Output::OnlyLeavers => unreachable!("nobody leaves in this world"),
                 Output::FirstModelLost => {
                     self.note(format_args!("w{host} finds the first model lost"));
                     self.restart(host);

@@ -1,0 +1,16 @@
+# A leaver took a turnover for the job's end
+
+**Fixed.**
+
+**How it showed.** Once in about 1,000 drawn leaves amid crashes, `leave()` returned `False` and wrote its residual off, while the job went on and waited to inherit it.
+
+**Cause.** The leaver had missed the view that let it go, so it was still in its last ring. Once every other member of that ring had left or died, it concluded that nobody could inherit.
+But those members had been replaced one by one, in rings that it had not heard of.
+
+**Fix.** A leaver that still holds a residual now reads the store, in a call that begins after it has found them all gone. Only its own view there means that the job is over.
+A later view it follows, as any evicted worker does. If the store is down, empty or in doubt, it keeps asking until the call's usual limit.
+
+**Test.** The script `a_leaver_that_misses_a_turnover_asks_the_store` lost the residual on 156 seeds of 200, and now on none of 2,000. The simulator holds every drawn leave to the same promise, and `scripts/plant-bugs` undoes the fix.
+
+**Also checked.** A leaver that is killed in its hand-over, as at the end of `--grace`, is an absentee until `write_off_after`. Nothing is silent or counted twice there:
+`test_what_a_killed_leaver_has_left_is_written_off_once_and_never_comes_back`, and the script `a_leaver_that_is_killed_in_its_hand_over_is_written_off_once`.

@@ -79,5 +79,4 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
 - A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
-- A leaver that is cut off from the members for over 6 s gives up, aloud, as any call does, though it may have time left.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.

@@ -12,5 +12,9 @@ A later view it follows, as any evicted worker does. If the store is down, empty
 
 **Test.** The script `a_leaver_that_misses_a_turnover_asks_the_store` lost the residual on 156 seeds of 200, and now on none of 2,000. The simulator holds every drawn leave to the same promise, and `scripts/plant-bugs` undoes the fix.
 
+**A second case.** A leaver that was cut off for 6 s gave up, as any other call does, however much time it had left. While members are silent and not dead, it now tries until its own timeout, or `write_off_after` if that is sooner.
+`a_leaver_that_is_cut_off_tries_until_its_own_deadline` cuts it off before and after its view: all 100 schedules lost the residual, and now none does.
+One that is cut off before it has stepped out must first replay its way back in. If the members no longer hold those steps, it still gives up, aloud.
+
 **Also checked.** A leaver that is killed in its hand-over, as at the end of `--grace`, is an absentee until `write_off_after`. Nothing is silent or counted twice there:
 `test_what_a_killed_leaver_has_left_is_written_off_once_and_never_comes_back`, and the script `a_leaver_that_is_killed_in_its_hand_over_is_written_off_once`.

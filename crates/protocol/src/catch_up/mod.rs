@@ -173,6 +173,11 @@ impl<S: Kept> CatchUp<S> {
         self.is_alone
     }
 
+    /// The same, though some of them may be alive.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_alone && !self.tracker.refusals.have_lasted(Duration::ZERO)
+    }
+
     /// Why we are getting no further, if we know.
     pub fn trouble(&self) -> Option<String> {
         let partition =

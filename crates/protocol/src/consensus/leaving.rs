@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::staying::WayOut;
 use super::{Consensus, Phase};
+use crate::blocked::Blocked;
 use crate::decide::Proposal;
 use crate::message::Body;
 use crate::roll::Roll;
@@ -143,6 +144,14 @@ impl Consensus {
         let (excused, dead) = (&change.reports.excused, change.reports.dead());
         (0..self.view.members.len())
             .all(|rank| excused.get(&rank) == Some(&Reason::Left) || dead.contains(rank))
+    }
+
+    /// Whether our ring is blocked for want of members that are silent, or have gone on without us.
+    pub fn is_cut_off(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let (reporters, dead) = (change.reports.reporters(), change.reports.dead());
+        let is_silent = |rank| !reporters.contains(rank) && !dead.contains(rank);
+        change.blocked == Some(Blocked::Evicted) || (0..self.view.members.len()).any(is_silent)
     }
 
     /// Those members may have gone only after later rings, which we have missed, had replaced them.

@@ -404,7 +404,10 @@ impl Call {
                             None
                         }
                         Some(turn) => return turn,
-                        None => limit.reached(worker, now).map(Err),
+                        None => {
+                            let error = limit.reached(worker, now);
+                            error.filter(|_| !may_yet_hand_over(worker, now - limit.began)).map(Err)
+                        }
                     }
                 }
             }
@@ -415,6 +418,13 @@ impl Call {
 
 fn is_absence_from_lockstep<B: Backend>(goal: &Goal, worker: &Worker<B>) -> bool {
     worker.consensus.view().is_lockstep && matches!(goal, Goal::Discard | Goal::Leave { .. })
+}
+
+/// Whether a leaver is only cut off, from members that would still take its residual.
+fn may_yet_hand_over<B: Backend>(worker: &Worker<B>, waited: Duration) -> bool {
+    worker.consensus.leaves_with_a_debt()
+        && waited < worker.settings.write_off_after
+        && (worker.consensus.is_cut_off() || worker.catch_up.is_cut_off())
 }
 
 fn wait<B: Backend>(worker: &Worker<B>) -> Turn<B> {

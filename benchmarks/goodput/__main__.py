@@ -1,0 +1,121 @@
+"""`python -m benchmarks.goodput ROW...`. It needs root, and the largest rows 32 idle cores.
+
+To measure another release, copy this folder into its checkout.
+"""
+
+import json
+import pickle
+import statistics
+import sys
+import time
+import zlib
+from collections import Counter, defaultdict
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated, Any
+
+import typer
+from ringsum.lab import Fleet
+
+from benchmarks.goodput.rows import ROWS, STEP_SECONDS, Row
+
+MOST_STEP = 1.05 * STEP_SECONDS
+"""Of compute for each worker, on average. Larger steps would hide the sum for nothing."""
+MOST_ERROR = 1.5
+"""Of a mean, relative to its norm. Noise of 1 bit has about 1, and a lost divisor far more."""
+
+Steps = dict[int, list[dict[str, Any]]]
+
+
+def run(row: Row, seed: int) -> Steps:
+    """Returns what each worker wrote of each step."""
+    with TemporaryDirectory(dir="/dev/shm") as path:
+        (folder := Path(path)).joinpath("row").write_bytes(pickle.dumps((row, seed)))
+        command = [sys.executable, "-m", f"{__package__}.worker", path]
+        options = {"topology": row.topology, "env": {"OMP_NUM_THREADS": "1"}, "output": say}
+        with Fleet(command, row.workers, **options) as fleet:
+            fleet.start()
+            while any(worker.running for worker in fleet.workers.values()):
+                if row.faults and row.warm_up <= len(read(folder)) < row.warm_up + row.steps:
+                    row.faults(fleet, seed)
+                time.sleep(0.2)
+        return read(folder)
+
+
+def say(name: str, line: str, is_error: bool) -> None:
+    if is_error and name in ("w0", "w1"):
+        print(name, line[:300], file=sys.stderr)
+
+
+def read(folder: Path) -> Steps:
+    steps = defaultdict(list)
+    for file in folder.glob("*.steps"):
+        for line in map(json.loads, file.read_text().split("\n")[:-1]):
+            steps[line["step"]].append(line)
+    return dict(sorted(steps.items()))
+
+
+def wrong_answers(row: Row, seed: int, steps: Steps) -> list[str]:
+    wrong, counts = [], Counter[int]()
+    if [*steps] != [*range(row.warm_up + row.steps)]:
+        wrong.append(f"only {len(steps)} steps were made")
+    for step, lines in steps.items():
+        if len({line["model"] for line in lines}) > 1:
+            wrong.append(f"the models differ after step {step}")
+        if not (line := next((line for line in lines if "batches" in line), None)):
+            wrong.append(f"no worker has listed the batches of step {step}")
+            continue
+        counts.update(item for items in line["batches"] for item in items)
+        if line["ticket"] != sum(zlib.crc32(repr(items).encode()) for items in line["batches"]):
+            wrong.append(f"step {step} has summed other batches than it lists")
+        cost = sum(row.cost(row, seed, items) for items in line["batches"])
+        if abs(line["seconds"] - cost) > 1e-3 * cost:
+            wrong.append(f"the batches of step {step} have not cost what their data says")
+        if not line["error"] < MOST_ERROR:
+            wrong.append(f"the mean of step {step} is off by {line['error']:.2f} of its norm")
+    if max(counts.values(), default=0) > 1:
+        wrong.append("an item has counted twice")
+    return wrong
+
+
+def report(name: str, row: Row, seed: int, steps: Steps) -> bool:
+    """Returns whether all answers were right."""
+    wrong = wrong_answers(row, seed, steps)
+    timed = [lines for step, lines in steps.items() if step >= row.warm_up - 1]
+    ends = [statistics.median(line["at"] for line in lines) for lines in timed]
+    periods = [later - earlier for earlier, later in pairwise(ends)]
+    cost = sum(lines[0]["seconds"] for lines in timed[1:]) / row.workers
+    if cost / len(periods) > MOST_STEP:
+        wrong.append(f"the mean step has {cost / len(periods):.3f} s of compute, which is too much")
+    errors = [line["error"] for lines in timed for line in lines if "error" in line]
+    print(
+        f"{name}: {row.workers} workers, {row.values:.2g} values, seed {seed}: "
+        f"step {statistics.median(periods):.3f} s, longest {max(periods):.3f}, "
+        f"compute {cost / len(periods):.3f}, error {statistics.mean(errors):.2f}, "
+        f"{len(wrong)} wrong, goal {row.goal:.0%}, goodput {cost / sum(periods):.1%}",
+        *wrong[:10],
+        sep="\n",
+        flush=True,
+    )
+    return not wrong
+
+
+def main(
+    names: Annotated[list[str], typer.Argument(help=", ".join(ROWS))],
+    seed: Annotated[int | None, typer.Option(help="By default a new one.")] = None,
+    workers: int | None = None,
+    values: float | None = None,
+    steps: int | None = None,
+) -> None:
+    seed, are_right = time.time_ns() % 1_000_000 if seed is None else seed, []
+    given = {"workers": workers, "values": values, "steps": steps}
+    for name in names:
+        row = replace(ROWS[name], **{key: int(value) for key, value in given.items() if value})
+        are_right.append(report(name, row, seed, run(row, seed)))
+    raise typer.Exit(int(not all(are_right)))
+
+
+if __name__ == "__main__":
+    typer.run(main)

@@ -107,11 +107,17 @@ def test_a_list_that_gains_the_models_own_tensors_is_refused(part):
 @pytest.mark.parametrize("second", ["a", "b"])
 @pytest.mark.parametrize(
     ("zeros", "view"),
-    [(torch.zeros, lambda x: x[:1]), (np.zeros, lambda x: x[1:]), (np.zeros, torch.from_numpy)],
+    [
+        (torch.zeros, lambda x: x[:1]),
+        (torch.zeros, lambda x: x[:, 1]),
+        (np.zeros, lambda x: x[1:]),
+        (np.zeros, lambda x: x[::-1, 0]),
+        (np.zeros, torch.from_numpy),
+    ],
 )
 def test_containers_may_gain_a_view_of_one_memory_until_it_is_written_to(zeros, view, second):
     state = State(objects := {"model": torch.nn.Linear(2, 2), "a": [], "b": []})
-    objects["a"].append(shared := zeros(2))
+    objects["a"].append(shared := zeros((2, 2)))
     objects[second].append(view(shared))
     state.tensors(), state.tensors()
     shared += 1

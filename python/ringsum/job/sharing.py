@@ -12,7 +12,6 @@ import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
-from xxhash import xxh3_64_digest
 
 from ringsum.job.errors import JobError, blaming
 from ringsum.torch import private
@@ -149,12 +148,12 @@ class Sharing:
         containers = {name for name, each in kinds.items() if is_container(each)}
         plain = {name for name, x in kinds.items() if x is bare(x) and not isinstance(x, _OWNERS)}
         held = dense_parts({name: states[name] for name in sorted(containers | plain)})
-        parts = [(start, at, x) for at, x in held if (start := _start_if_contiguous(x))]
+        parts = [(_bounds(x), at, x) for at, x in held if type(x) in (Tensor, np.ndarray)]
         parts.sort(key=lambda item: item[0])
         return self._find_lists(states) | {
-            (at, other): (x, private.version(x) if isinstance(x, Tensor) else xxh3_64_digest(x))
-            for (start, at, x), (later, other, y) in pairwise(parts)
-            if later < start + x.nbytes and not (x is y and {at[0], other[0]} <= containers)
+            (at, other): (x, private.version(x) if isinstance(x, Tensor) else hash(x.tobytes()))
+            for ((_, end), at, x), ((later, _), other, y) in pairwise(parts)
+            if later < end and not (x is y and {at[0], other[0]} <= containers)
         }
 
     def _find_lists(self, states: Mapping[str, Any]) -> _Pairs:
@@ -176,10 +175,15 @@ class Sharing:
         }
 
 
-def _start_if_contiguous(part: Any) -> int:
+def _bounds(part: Any) -> tuple[int, int]:
+    """The addresses between which a tensor or an array lies."""
     if isinstance(part, np.ndarray):
-        return part.ctypes.data * part.flags.c_contiguous
-    return part.data_ptr() if type(part) is Tensor and part.is_contiguous() else 0
+        start, strides = part.ctypes.data, part.strides
+    else:
+        start, strides = part.data_ptr(), [each * part.itemsize for each in part.stride()]
+    reaches = [(side - 1) * stride for side, stride in zip(part.shape, strides, strict=True)]
+    first, last = (start + sum(end(0, each) for each in reaches) for end in (min, max))
+    return first, last + part.itemsize
 
 
 def _storage(part: Any) -> int:

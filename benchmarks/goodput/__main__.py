@@ -10,6 +10,7 @@ import sys
 import time
 import zlib
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
@@ -41,7 +42,11 @@ def run(row: Row, seed: int) -> Steps:
                 if row.faults and row.warm_up <= len(read(folder)) < row.warm_up + row.steps:
                     row.faults(fleet, seed)
                 time.sleep(0.2)
-        return read(folder)
+        steps = read(folder)
+        items = {tuple(batch): its for batch, its in lines_of(folder, "batches")}
+        for line in (line for lines in steps.values() for line in lines if "batches" in line):
+            line["batches"] = [items[tuple(batch)] for batch in line["batches"]]
+        return steps
 
 
 def say(name: str, line: str, is_error: bool) -> None:
@@ -49,18 +54,20 @@ def say(name: str, line: str, is_error: bool) -> None:
         print(name, line[:300], file=sys.stderr)
 
 
+def lines_of(folder: Path, kind: str) -> Iterator[Any]:
+    for file in folder.glob(f"*.{kind}"):
+        yield from map(json.loads, file.read_text().split("\n")[:-1])
+
+
 def read(folder: Path) -> Steps:
     steps = defaultdict(list)
-    for file in folder.glob("*.steps"):
-        for line in map(json.loads, file.read_text().split("\n")[:-1]):
-            steps[line["step"]].append(line)
+    for line in lines_of(folder, "steps"):
+        steps[line["step"]].append(line)
     return dict(sorted(steps.items()))
 
 
 def wrong_answers(row: Row, seed: int, steps: Steps) -> list[str]:
     wrong, counts = [], Counter[int]()
-    if [*steps] != [*range(row.warm_up + row.steps)]:
-        wrong.append(f"only {len(steps)} steps were made")
     for step, lines in steps.items():
         if len({line["model"] for line in lines}) > 1:
             wrong.append(f"the models differ after step {step}")
@@ -82,6 +89,9 @@ def wrong_answers(row: Row, seed: int, steps: Steps) -> list[str]:
 
 def report(name: str, row: Row, seed: int, steps: Steps) -> bool:
     """Returns whether all answers were right."""
+    if [*steps] != [*range(row.warm_up + row.steps)]:
+        print(f"{name}: the job has ended after {len(steps)} steps")
+        return False
     wrong = wrong_answers(row, seed, steps)
     timed = [lines for step, lines in steps.items() if step >= row.warm_up - 1]
     ends = [statistics.median(line["at"] for line in lines) for lines in timed]
@@ -89,7 +99,7 @@ def report(name: str, row: Row, seed: int, steps: Steps) -> bool:
     cost = sum(lines[0]["seconds"] for lines in timed[1:]) / row.workers
     if cost / len(periods) > MOST_STEP:
         wrong.append(f"the mean step has {cost / len(periods):.3f} s of compute, which is too much")
-    errors = [line["error"] for lines in timed for line in lines if "error" in line]
+    errors = [line["error"] for lines in timed for line in lines]
     print(
         f"{name}: {row.workers} workers, {row.values:.2g} values, seed {seed}: "
         f"step {statistics.median(periods):.3f} s, longest {max(periods):.3f}, "

@@ -1,7 +1,7 @@
 """One worker: a real `Job`, whose passes sleep as if a device were computing.
 
-It writes a line for each step. The update touches only a few values, since a device's would be
-part of the compute, and here hundreds of workers share a few cores.
+It writes a line for each batch and each step. The update touches only a few values, since a
+device's would be part of the compute, and here hundreds of workers share a few cores.
 """
 
 import inspect
@@ -52,7 +52,9 @@ def backward_clock(seconds: float):
 class Script:
     def __init__(self, folder: Path) -> None:
         self.row, self.seed = pickle.loads((folder / "row").read_bytes())
-        self.lines = (folder / f"{os.environ['RINGSUM_NAME']}.steps").open("a", buffering=1)
+        self.name = os.environ["RINGSUM_NAME"]
+        self.steps = (folder / f"{self.name}.steps").open("a", buffering=1)
+        self.batches = (folder / f"{self.name}.batches").open("a", buffering=1)
         shape = max(1, self.row.values // LAYERS // COLUMNS), COLUMNS
         self.weights = nn.ParameterList(torch.zeros(shape) for _ in range(LAYERS))
         torch.manual_seed(self.seed)
@@ -80,6 +82,7 @@ class Script:
             loss = Layer.apply(loss, weight, self.gradient(items, layer), clock)
         first = self.gradient(items, 0).view(-1)[:SAMPLE]
         self.job.add(ticket=ticket(items), first=first, seconds=seconds)
+        print(json.dumps([self.job.batch, items]), file=self.batches)
         sleep_until(began + seconds / 3)
         return loss
 
@@ -89,16 +92,12 @@ class Script:
         first -= mean
         line = {"step": job.step, "at": at, "model": zlib.crc32(first.numpy().data)}
         line |= {"ticket": int(job.sums["ticket"]), "seconds": float(job.sums["seconds"])}
+        true = job.sums["first"] / job.weight
+        line["error"] = float((mean - true).norm() / true.norm())
         # One worker in eight lists the batches, so that a few may be away.
-        if zlib.crc32(os.environ["RINGSUM_NAME"].encode()) % 8 == 0 or self.row.workers < 32:
-            true = job.sums["first"] / job.weight
-            line["error"] = float((mean - true).norm() / true.norm())
-            self.lines.write(json.dumps(line | {"batches": self.items()}) + "\n")
-        else:
-            self.lines.write(json.dumps(line) + "\n")
-
-    def items(self) -> list[list[int]]:
-        return [[*map(int, self.job.unit(batch))] for batch in self.job.batches]
+        if zlib.crc32(self.name.encode()) % 8 == 0 or self.row.workers < 64:
+            line["batches"] = job.batches
+        print(json.dumps(line), file=self.steps)
 
 
 if __name__ == "__main__":

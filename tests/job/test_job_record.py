@@ -2,16 +2,19 @@
 
 import errno
 import threading
+import time
 from signal import SIGKILL, SIGTERM
 
 import pytest
+import torch
 from crews import launch  # noqa: F401
-from job_scripts import Script, variant
+from job_scripts import ITEMS, Script, variant
 from ringsum.checkpoints import Folder
 from ringsum.core import record, storage
 from ringsum.core.errors import LOST
 from ringsum.tools.report import account_for, read_record, summarize
 from ringsum.tools.watch import Observer
+from ringsum.tools.watch.terminal import draw
 from ringsum.torch import Batches
 from s3_server import client_of, s3_environment  # noqa: F401
 from watching import look_until
@@ -102,3 +105,32 @@ def test_the_record_the_status_and_the_log_go_on_through_a_pause_and_a_whole_res
 def test_a_job_keeps_no_record_if_it_is_told_not_to(launch):
     crew = launch(variant(Script, options={"record": False}, epochs=1), 2).ends()
     assert not (crew.folder / "exp" / record.FOLDER).exists()
+
+
+def test_the_log_the_status_and_the_report_split_a_steps_time(launch):
+    """Each part sleeps, and so takes at least that long."""
+
+    class Timed(Script):
+        epochs, options = None, {"straggler_wait": float("inf")}
+
+        def data(self):
+            return Batches(range(ITEMS), 4, lambda items: time.sleep(0.02) or torch.tensor(items))
+
+        def loss(self, items):
+            time.sleep(0.01)
+            return super().loss(items)
+
+        def update(self):
+            time.sleep(0.03)
+
+    (crew := launch(Timed, 2)).reach(8)
+    status = look_until(Observer(crew._coordinator.url, "default"), lambda status: status.metrics)
+    crew.release()
+    least = {"data": 0.04, "compute": 0.02, "others": 0, "sum": 0, "update": 0.03}
+    logged = next(e["ringsum"] for e in crew.ends().events("log") if e["step"] == 5)
+    seconds = summary_of(crew.folder / "exp").seconds
+    for part, floor in least.items():
+        assert min(logged[f"{part}_seconds"], status.metrics.recent[-1].split[part]) >= 0.99 * floor
+    assert min(seconds["data"], seconds["compute"], seconds["update"]) > 0.02
+    assert status.metrics.recent[-1].batch_s >= 0.01
+    assert any("the update" in str(line) for line in draw(status).renderables)

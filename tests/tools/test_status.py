@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
 from ringsum.lab.faults.workload import Order
 from ringsum.tools.watch import Cause, Observer, State
+from ringsum.tools.watch.figures import deadline_advice, where_time_goes
 from ringsum.tools.watch.metrics import StatusCollector
 from ringsum.tools.watch.terminal import draw
 from support import hold_a_port, needs_root, until
@@ -89,6 +91,21 @@ def test_a_worker_that_is_always_last_is_blamed_for_its_compute(job: Job) -> Non
     stop.set()
     training.result()
     assert blames(status) == {Cause.COMPUTE: ["w2"]}
+
+
+def test_a_deadline_is_suggested_only_where_workers_wait_longer_than_it_would_leave() -> None:
+    def metrics(waits, batch_s=0.375):
+        parts = {"data": 0.0, "compute": 1.5, "sum": 0.1, "update": 0.0}
+        return SimpleNamespace(
+            recent=[SimpleNamespace(split=parts | {"others": s}, batch_s=batch_s) for s in waits]
+        )
+
+    uneven = metrics([0.4] * 12)
+    assert where_time_goes(uneven) == "compute 75%, waiting for others 20%, the sum 5%"
+    assert "step_seconds=1.7) would gain about 11%" in deadline_advice(uneven)
+    assert not deadline_advice(metrics([0.2] * 12))
+    assert not deadline_advice(metrics([0.0] * 11 + [60.0])), "one stall is no reason"
+    assert not deadline_advice(metrics([0.4] * 12, batch_s=0.0))
 
 
 def test_a_blocked_ring_says_who_is_missing(job: Job) -> None:

@@ -110,6 +110,7 @@ pub use view::{
     Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Quorum, Reason,
     ResidualVersion, ResultDigest, RingId, Split, View, WriteOff,
 };
+pub use work::{TimeSplit, Told};
 pub use worker::{
     Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,
     Record, Replay, Settings, Settle, Settled, Task, Turn, Worker,

@@ -8,6 +8,28 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// What only a caller knows of its work on a round, in seconds. Zero stands for unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Told {
+    pub data_s: f32,
+    /// It applied the round before.
+    pub update_s: f32,
+    /// One micro-batch, if a deadline could decide how many it takes.
+    pub batch_s: f32,
+}
+
+/// Where the average member's time went in a step, in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TimeSplit {
+    pub data: f32,
+    pub compute: f32,
+    /// Until the last member had handed in its gradient.
+    pub others: f32,
+    /// From then until that member held the result.
+    pub sum: f32,
+    pub update: f32,
+}
+
 /// Over the members whose gradients count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Work {
@@ -15,11 +37,32 @@ pub struct Work {
     pub longest: Option<(usize, f32)>,
     pub shortest_s: Option<f32>,
     pub total_s: f32,
+    /// How many members that is, and the totals of what their callers have told.
+    pub members: u32,
+    pub told: Told,
     /// Of all members, the one whose whole process stood still for longest.
     pub frozen: Option<(usize, f32)>,
 }
 
 impl Work {
+    pub fn mean_told(&self) -> Told {
+        let Told { data_s, update_s, batch_s } = self.told;
+        let [data_s, update_s, batch_s] = [data_s, update_s, batch_s].map(|it| self.mean(it));
+        Told { data_s, update_s, batch_s }
+    }
+
+    /// `sum` is the shortest wait for the result. `None` if no gradient counted.
+    pub fn split(&self, sum: f32) -> Option<TimeSplit> {
+        let ((_, longest), work) = (self.longest?, self.mean(self.total_s));
+        let Told { data_s: data, update_s: update, .. } = self.mean_told();
+        let [compute, others] = [work - data - update, longest - work].map(|it| it.max(0.0));
+        Some(TimeSplit { data, compute, others, sum, update })
+    }
+
+    fn mean(&self, total: f32) -> f32 {
+        total / self.members.max(1) as f32
+    }
+
     pub(crate) fn add(self, other: Self) -> Self {
         let most = |each: [Option<(usize, f32)>; 2]| {
             each.into_iter().flatten().max_by(|a, b| a.1.total_cmp(&b.1))
@@ -28,6 +71,12 @@ impl Work {
             longest: most([self.longest, other.longest]),
             shortest_s: self.shortest_s.into_iter().chain(other.shortest_s).reduce(f32::min),
             total_s: self.total_s + other.total_s,
+            members: self.members.saturating_add(other.members),
+            told: Told {
+                data_s: self.told.data_s + other.told.data_s,
+                update_s: self.told.update_s + other.told.update_s,
+                batch_s: self.told.batch_s + other.told.batch_s,
+            },
             frozen: most([self.frozen, other.frozen]),
         }
     }
@@ -40,6 +89,7 @@ pub(crate) struct Stopwatch {
     frozen: Duration,
     /// How much of that our last vote told of.
     told: Duration,
+    pub by_caller: Told,
 }
 
 impl Stopwatch {
@@ -63,6 +113,8 @@ impl Stopwatch {
             longest: seconds.map(|it| (rank, it)),
             shortest_s: seconds,
             total_s: seconds.unwrap_or(0.0),
+            members: seconds.is_some().into(),
+            told: seconds.map(|_| self.by_caller).unwrap_or_default(),
             frozen: (!self.frozen.is_zero()).then_some((rank, self.frozen.as_secs_f32())),
         }
     }

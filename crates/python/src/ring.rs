@@ -13,7 +13,7 @@ use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Purpose, Report, Step};
 use ringsum_protocol::gather::{Contribution, Fold, MOST_BYTES};
-use ringsum_protocol::{Owed, Round};
+use ringsum_protocol::{Owed, Round, Told};
 
 use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
@@ -68,6 +68,8 @@ struct RawStep {
     gradient_energy: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
+    /// The average member's seconds for data, compute, the others, the sum and the update.
+    split: Option<[f32; 5]>,
     /// The member whose gradient was far out of line, and its norm over the others'.
     outlier: Option<(usize, f64)>,
     /// A few tensors' numbers, with their relative error and residual.
@@ -314,6 +316,10 @@ impl Ring {
         Ok(())
     }
 
+    fn note_times(&self, py: Python<'_>, data_s: f32, update_s: f32, batch_s: f32) {
+        py.detach(|| self.ring.note_times(Told { data_s, update_s, batch_s }));
+    }
+
     fn recorder(&self) -> Option<Recorder> {
         self.ring.recorder().map(Recorder)
     }
@@ -493,6 +499,8 @@ impl Ring {
         let totals = std::array::from_fn(|i| measures.iter().map(|energies| energies[i]).sum());
         let gradient_energy = summary.map_or(0.0, |summary| summary.gradients.energy());
         let outlier = summary.and_then(|summary| summary.gradients.outlier());
+        let split = summary.and_then(|summary| summary.work.split(summary.shortest_wait_s));
+        let split = split.map(|it| [it.data, it.compute, it.others, it.sum, it.update]);
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
@@ -511,6 +519,7 @@ impl Ring {
             error,
             gradient_energy,
             summary,
+            split,
             outlier,
             tensors,
         };

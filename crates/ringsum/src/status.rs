@@ -145,4 +145,6 @@ pub struct Sample {
     pub stragglers_s: f32,
     pub bottleneck: Option<(String, String)>,
     pub unevenness: Option<f32>,
+    pub split: Option<ringsum_protocol::TimeSplit>,
+    pub batch_s: f32,
 }

@@ -197,6 +197,11 @@ class Ring:
             raise ValueError(f"a model cannot have made {step} steps")
         self._core.number(step, purpose)
 
+    def note_times(self, *, data: float, update: float, batch: float = 0.0) -> None:
+        """Says how many of the seconds since the last step were not compute, for the status and
+        the record. `batch` is those of one micro-batch, if a deadline could set their number."""
+        self._core.note_times(data, update, batch)
+
     def note_save(self, name: str, seconds: float) -> None:
         """Adds a save that has just ended to the record. Every worker calls it, or the first."""
         if recorder := self._core.recorder():

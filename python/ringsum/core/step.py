@@ -74,6 +74,13 @@ class Report:
         return math.sqrt(self._raw.totals[_SUM])
 
     @property
+    def split(self) -> dict[str, float]:
+        """The average member's seconds since the last step: for its "data" and "compute", waiting
+        for "others" and for the "sum", and in its "update". See `Ring.note_times`."""
+        parts = "data", "compute", "others", "sum", "update"
+        return dict(zip(parts, self._raw.split or [math.nan] * len(parts), strict=True))
+
+    @property
     def last_in(self) -> tuple[str, float] | None:
         """The member that handed in its gradient last, and how many seconds after the first."""
         if self._raw.summary is None or not self._raw.members:

@@ -68,6 +68,7 @@ class Log:
         before, self._stepped_at = self._stepped_at, time.monotonic()
         own = {"bytes_sent": bytes_sent, "step_seconds": self._stepped_at - before}
         own |= {"wait_seconds": report.seconds, "error": report.error, "residual": report.residual}
+        own |= {f"{part}_seconds": seconds for part, seconds in report.split.items()}
         at, values = self._course.round + 1, {"step": self._course.step + 1, **values}
         self._kept.append((at, values | {"ringsum": figures | own}))
         self._shared.append((at, values | {"ringsum": figures | dict.fromkeys(own, math.nan)}))

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sized
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -137,6 +137,7 @@ class Training:
         """Lists the next step's batches, if this round may compute the first of them."""
         self._usual_seconds = self._seconds_to_seek = 1.0
         """Of a round's work, and the most that this one may spend on reading past half a shard."""
+        self._update_seconds = 0.0
         self._is_wary = False
         """This worker's last gradient was not finite, so it examines its batches one by one."""
         self._repeat_last: Callable[[], None] | None = None
@@ -176,7 +177,9 @@ class Training:
                     batches and self._recipe.carry and self._all(self._counts(carried, batches))
                 ):
                     carried = None
+                drawn_at = time.monotonic()
                 exact = self._compute(exchange, batches, carried)
+                self._tell_times(exchange, drawn_at - began, time.monotonic() - drawn_at, batches)
                 self._is_wary, note.finished = False, [*batches]
                 if batches:
                     self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
@@ -207,6 +210,10 @@ class Training:
             note.details["overflow"] = True
         exchange.begin(None)
         return {}
+
+    def _tell_times(self, exchange: Exchange, data: float, compute: float, batches: Sized) -> None:
+        each = compute / len(batches) if len(batches) > 1 else 0.0
+        exchange.ring.note_times(data=data, update=self._update_seconds, batch=each)
 
     def next_batches(self, seat: str) -> list[BatchId]:
         """What a seat has in this round, as far as the state tells."""
@@ -517,11 +524,12 @@ class Training:
         loss = total / (weight or 1.0)  # As the ring has divided the gradients.
         update = Update(epoch, self.ledger.seats, counted, carriers, sums, loss, weight)
         self.update, update.is_spike = update, is_spike
+        began = time.monotonic()
         try:
             with blaming(f"update(), at step {course.step},"):
                 self._recipe.turns[course.turn].update()
         finally:
-            self.update = None
+            self.update, self._update_seconds = None, time.monotonic() - began
         if update.is_discarded:
             exchange.ring.discard(step)
             self._buffers.restore(moved)

@@ -353,6 +353,11 @@ impl<B: Backend> Worker<B> {
         self.watch.numbering.tell(Mark { ring_step: self.delivery.seen.step, model_step, purpose });
     }
 
+    /// For the status and the record. It holds until the caller tells of another round.
+    pub fn note_times(&mut self, told: crate::Told) {
+        self.stopwatch.by_caller = told;
+    }
+
     /// Logs and lists a loss that only the caller knows of.
     pub fn write_off(&mut self, worker: String, norm: f64, why: &str) {
         self.write_off_at(self.delivery.seen.step, worker, norm, why);

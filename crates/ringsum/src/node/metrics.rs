@@ -150,6 +150,8 @@ impl Kept {
             stragglers_s: self.stragglers_s,
             bottleneck: summary.bottleneck().map(|flow| (name(flow.from), name(flow.to))),
             unevenness: summary.traffic.unevenness(),
+            split: summary.work.split(summary.shortest_wait_s),
+            batch_s: summary.work.mean_told().batch_s,
         }
     }
 }

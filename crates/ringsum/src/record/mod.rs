@@ -276,6 +276,8 @@ fn row(record: &Record, time: i64, page: &mut Page) -> Row {
         work: millis(longest_s),
         over_mean: millis(longest_s - mean_s),
         over_shortest: millis(longest_s - work.shortest_s.unwrap_or(0.0)),
+        data: millis(work.mean_told().data_s),
+        update: millis(work.mean_told().update_s),
         frozen: place(work.frozen.map(|(rank, _)| rank)),
         sender: place(flow.map(|flow| flow.from)),
         receiver: place(flow.map(|flow| flow.to)),

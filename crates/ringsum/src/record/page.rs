@@ -32,6 +32,9 @@ pub struct Row {
     pub work: i64,
     pub over_mean: i64,
     pub over_shortest: i64,
+    /// Of the mean work, what went into reading data and into the last update.
+    pub data: i64,
+    pub update: i64,
     pub frozen: i64,
     /// The ends of the flow that held the round up.
     pub sender: i64,
@@ -123,6 +126,8 @@ impl Page {
             ("work", column(|row| row.work)),
             ("over_mean", column(|row| row.over_mean)),
             ("over_shortest", column(|row| row.over_shortest)),
+            ("data", column(|row| row.data)),
+            ("update", column(|row| row.update)),
             ("frozen", column(|row| row.frozen)),
             ("sender", column(|row| row.sender)),
             ("receiver", column(|row| row.receiver)),

@@ -88,6 +88,11 @@ impl Ring {
         self.node.state.lock().worker.number(model_step, purpose);
     }
 
+    /// See [`Worker::note_times`].
+    pub fn note_times(&self, told: ringsum_protocol::Told) {
+        self.node.state.lock().worker.note_times(told);
+    }
+
     pub fn recorder(&self) -> Option<Arc<Recorder>> {
         self.node.recorder.clone()
     }

@@ -83,6 +83,10 @@ class ReplicaRing:
         if self.real:
             self.real.set_model_step(step, purpose)
 
+    def note_times(self, **seconds: float) -> None:
+        if self.real:
+            self.real.note_times(**seconds)
+
     def note_save(self, name: str, seconds: float) -> None:
         if self.real:
             self.real.note_save(name, seconds)

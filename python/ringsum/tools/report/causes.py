@@ -4,9 +4,11 @@ from enum import Enum
 
 
 class Cause(Enum):
-    """The first three are goodput. Each has its label and its colour."""
+    """The first five are goodput. Each has its label and its colour."""
 
     COMPUTE = "Computing", "#7fbf96"
+    DATA = "The usual wait for data", "#5aa377"
+    UPDATE = "The update", "#93cba7"
     UNEVEN = "The usual wait for the last worker", "#a9d6b8"
     SUM = "The usual wait for the sum", "#cfe8d7"
     SLOW = "Waiting for a slow worker", "#e69f00"
@@ -27,7 +29,7 @@ class Cause(Enum):
         self.label, self.colour, self.key = label, colour, self.name.lower()
 
 
-USEFUL = Cause.COMPUTE, Cause.UNEVEN, Cause.SUM
+USEFUL = Cause.COMPUTE, Cause.DATA, Cause.UPDATE, Cause.UNEVEN, Cause.SUM
 
 _LATE = "Look at its accelerator, data loader and batch size."
 _FAILS = "Read its workers' logs, and drain it if that recurs."

@@ -32,6 +32,8 @@ _READERS = 16
 _COUNTERS = "round", "time", "step"
 _WORKERS = "skipped", "slowest", "frozen", "sender", "receiver"
 _FIGURES = "purpose", "flush", "members", "gradients", "skips", "work", "over_mean", "over_shortest"
+_TOLD = "data", "update"
+"""Earlier releases wrote neither."""
 
 
 class Worker(NamedTuple):
@@ -120,6 +122,7 @@ def _parse(page: dict[str, Any], places: dict[Worker, int]) -> dict[str, Any]:
     rounds: dict[str, Column] = {key: np.cumsum(given[key], dtype=np.int64) for key in _COUNTERS}
     rounds |= {key: ids[np.array(given[key], np.int32)] for key in _WORKERS}
     rounds |= {key: np.array(given[key], np.int32) for key in _FIGURES}
+    rounds |= {key: np.array(given.get(key, 0 * rounds["work"]), np.int32) for key in _TOLD}
     events = [
         Event(**each | {"time": page["began"] + each["time"] / 1e3, "who": (*who,)})
         for each in page["events"]

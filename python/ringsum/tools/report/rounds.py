@@ -52,7 +52,7 @@ def divide(run: Run, culprits: Culprits) -> Shares:
     kept = np.minimum(period / (sum(usual.values()) or 1.0), 1.0) * (is_step & ~is_plain)
     seconds = {cause: seconds.get(cause, 0.0) * is_plain for cause in Cause}
     for cause in USEFUL:
-        seconds[cause] += usual[cause] * kept
+        seconds[cause] += usual.get(cause, 0.0) * kept
     rest = (period - sum(usual.values()) * kept) * ~is_plain
     for cause, is_so in [
         (Cause.UNRECORDED, is_gap),
@@ -77,6 +77,12 @@ def divide(run: Run, culprits: Culprits) -> Shares:
         ]:
             seconds[cause] += part
             seconds[useful] -= part
+    # A worker's work holds these too.
+    work = np.maximum(rounds["work"] - rounds["over_mean"], rounds["data"] + rounds["update"])
+    each = seconds[Cause.COMPUTE] / np.maximum(work, 1)
+    for cause in Cause.DATA, Cause.UPDATE:
+        seconds[cause] = each * rounds[cause.key]
+        seconds[Cause.COMPUTE] -= seconds[cause]
     return Shares(seconds, blamed)
 
 
@@ -130,7 +136,7 @@ def _of_steps(
         Cause.STALLED: np.maximum(stall - by_all, 0),
         Cause.SAVING: by_all + by_the_writer + slow_sum * is_flush,
     }
-    return seconds, dict(zip(USEFUL, (usual_work, usual_late, usual_sum), strict=True))
+    return seconds, {Cause.COMPUTE: usual_work, Cause.UNEVEN: usual_late, Cause.SUM: usual_sum}
 
 
 def _but_for_the_usual_suspect(run: Run, sample: Column, culprits: Culprits) -> Column:

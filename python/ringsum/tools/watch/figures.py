@@ -7,11 +7,42 @@ from dataclasses import dataclass
 from ringsum.tools.watch.status import Metrics, Sample, Status
 
 _STEPS = 5
+_PARTS = {"others": "waiting for others", "sum": "the sum", "update": "the update"}
+_LEAST_GAIN, _STEPS_FOR_ADVICE = 0.03, 10
 
 
 def lately(metrics: Metrics, field: str) -> float:
     """Zero if no recent step has that figure."""
     return _median(metrics.recent[-_STEPS:], field) or 0.0
+
+
+def split(samples: Sequence[Sample]) -> dict[str, float]:
+    """The mean seconds of each part of those steps, the largest first."""
+    known = [sample.split for sample in samples if sample.split]
+    means = {part: statistics.fmean(each[part] for each in known) for part in (known or [{}])[0]}
+    return dict(sorted(means.items(), key=lambda item: -item[1]))
+
+
+def where_time_goes(metrics: Metrics) -> str:
+    parts = split(metrics.recent[-_STEPS:])
+    total = sum(parts.values())
+    return ", ".join(f"{_PARTS.get(k, k)} {v / total:.0%}" for k, v in parts.items() if v)
+
+
+def deadline_advice(metrics: Metrics) -> str:
+    """Under a deadline, a worker still idles for half a micro-batch on average."""
+    recent = metrics.recent
+    if len(recent) < _STEPS_FOR_ADVICE or not (batch := lately(metrics, "batch_s")):
+        return ""
+    # The median, since one stall is no reason.
+    others = statistics.median(each.split["others"] for each in recent if each.split)
+    parts = split(recent[-_STEPS:]) | {"others": others}
+    if (gain := (others - batch / 2) / sum(parts.values())) < _LEAST_GAIN:
+        return ""
+    return (
+        f"job.run(step_seconds={parts['compute'] + batch / 2:.2g}) would gain about {gain:.0%}, "
+        "since each worker would take micro-batches until then. Runs would no longer repeat."
+    )
 
 
 def _median(samples: Sequence[Sample], field: str) -> float | None:

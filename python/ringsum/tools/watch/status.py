@@ -114,6 +114,10 @@ class Sample:
     """How much longer the average member waited than if nobody had been late."""
     unevenness: float | None = None
     """How many times longer the busiest flow between machines was busy than the typical one."""
+    split: dict[str, float] | None = None
+    """As in `Report`."""
+    batch_s: float = 0.0
+    """Of one micro-batch, in a `Job` that has several and no deadline."""
 
 
 @dataclass(frozen=True)

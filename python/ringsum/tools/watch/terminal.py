@@ -8,7 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from ringsum.core.names import some_of
-from ringsum.tools.watch.figures import FIGURES
+from ringsum.tools.watch.figures import FIGURES, deadline_advice, where_time_goes
 from ringsum.tools.watch.status import Cause, State, Status
 
 # Beyond this many racks, those where all is well are only counted.
@@ -31,6 +31,7 @@ def draw(status: Status) -> RenderableType:
         _findings(status),
         _transfers(status),
         _figures(status),
+        _time(status),
         _skips(status),
         _racks(status),
     ]
@@ -78,6 +79,13 @@ def _figures(status: Status) -> Table | None:
     table.add_row(*(Text(figure.label, "dim") for figure, _ in known))
     table.add_row(*(f"{value:.3g}{figure.unit}" for figure, value in known))
     return table if known else None
+
+
+def _time(status: Status) -> Text | None:
+    if not (status.metrics and (parts := where_time_goes(status.metrics))):
+        return None
+    advice = deadline_advice(status.metrics)
+    return Text.assemble(("a step's time  ", "dim"), parts, advice and f"\n{advice}")
 
 
 def _skips(status: Status) -> Text | None:

@@ -180,7 +180,7 @@ def _bounds(part: Any) -> tuple[int, int]:
     if isinstance(part, np.ndarray):
         start, strides = part.ctypes.data, part.strides
     else:
-        start, strides = part.data_ptr(), [each * part.itemsize for each in part.stride()]
+        start, strides = part.data_ptr(), tuple(each * part.itemsize for each in part.stride())
     reaches = [(side - 1) * stride for side, stride in zip(part.shape, strides, strict=True)]
     first, last = (start + sum(end(0, each) for each in reaches) for end in (min, max))
     return first, last + part.itemsize

@@ -21,7 +21,8 @@ I had guessed that tiny *sizes* were at fault too. Gradients of 1e-44 were repor
 - **Both**, which is built. Each member sketches its gradient, and each owner what it delivers. The difference is a sketch of the error.
   The sketch counts if its buckets show that few values hold the error, if the model has few values, or if the energies differ from it twofold.
 
-It costs two vector operations for 16 values, and 1 KB in each vote. It also measures a true sum that cancels, for which the report had only a lower bound.
+It costs two vector operations for 16 values, and 1 KB in a vote. I first sent that in every step, which took small models from 15.3x to 14.7x.
+Now votes have it only in a flush, or if the result's scales put its noise on under 1,000 values. Every member sees that as it decodes.
 
 On a real ring of 8, over 150 steps, this is the factor by which the report is off:
 

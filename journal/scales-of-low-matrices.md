@@ -12,13 +12,17 @@ The figures are the final squared distance from the optimum. Float32 reaches 0.0
 | 8 rows, 1 bit | 2.23 | 0.0104 | 0.0055 |
 | 16 rows, 1 bit | 2.14 | 0.0115 | 0.0055 |
 | 16 rows, 2 bits, rounded to the nearest | 2.20 | 0.0055 | 0.033 |
-| **16 rows, 2 bits, rounded up** | 2.20 | 0.0053 | 0.0056 |
+| 4 rows, 2 bits, rounded up | 2.69 | 0.0054 | 0.0091 |
+| **2 rows, 2 bits, rounded up, with shorter ladders** | 3.31 | 0.0054 | 0.0056 |
+| **4 rows, the same** | 2.69 | 0.0053 | 0.0056 |
+| **8 rows, the same** | 2.36 | 0.0054 | 0.0056 |
 | 24 rows, 3 bits | 2.19 | 0.0052 | 0.0055 |
 
-**The choice.** A column's scale has a bit for each 8 rows, up to three, so it never costs over an eighth of a bit a value. A very wide matrix has strips of 16 or 8 rows.
+**The choice.** In a strip of 2 to 23 rows, a column's scale has two bits. A very wide matrix has strips of 16, 8 or 4 rows.
 
-- With one bit, the columns part midway between the extremes, and the ladder fits the two groups' mean energies. Chebyshev's inequality then holds for the groups.
-- With two bits it does not, so the tile checks that its scales add little noise, and otherwise drops them. Rounding to the nearest rung tripped that check, which is the table's 0.033.
+I first kept every shape under 2.25 bits, with one bit from 8 rows up and none below. That left half the harm at 8 rows and all of it at 4, and accuracy comes before 16x.
 
-**What is left.** A matrix of under 8 rows still has no column scales: at 4 rows they would take a value to 2.44 bits, or 16x to under 14x.
-Like a vector, it needs `tensor_bits` if its columns differ manyfold in size. So does a matrix of over 16,384 columns in a model of under 512 rows of that length.
+Two bits are too coarse for Chebyshev's inequality, so the tile checks that its scales add little noise. Dropping them when they failed that check gave the table's 0.033 and 0.0091.
+Now the tile first tries the same rungs on two shorter ladders.
+
+**What is left.** A matrix of over 32,768 columns is still taken for a vector if its model has fewer values than 256 such rows.

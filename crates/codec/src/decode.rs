@@ -12,6 +12,7 @@ use crate::measure::{Findings, Measure};
 use crate::memory::{Ahead, Sink, read_row, set};
 use crate::message::Reader;
 use crate::simd::{self, Kernel, Level, Vector, inlined};
+use crate::sketch::Sketches;
 use crate::tile::Work;
 use crate::tiling::{ACROSS, Tiling};
 
@@ -41,7 +42,9 @@ pub fn decode<'a>(
                 0.0
             }
             None => simd::run(level, Floats(run.values.len(), reader.plain, sink, work)),
-            Some(_) => simd::run(level, Tiles(&run, &mut reader, sink, work)),
+            Some(_) => {
+                simd::run(level, Tiles(&run, &mut reader, sink, work, &mut findings.sketches))
+            }
         };
         findings.tensors.push((
             run.tensor,
@@ -53,14 +56,14 @@ pub fn decode<'a>(
 }
 
 /// Delivers a compressed run, and gives its energy.
-struct Tiles<'a, 'b>(&'a Run, &'a mut Reader<'b>, Sink<'a>, &'a mut Work);
+struct Tiles<'a, 'b>(&'a Run, &'a mut Reader<'b>, Sink<'a>, &'a mut Work, &'a mut Sketches);
 
 impl Kernel for Tiles<'_, '_> {
     type Output = f64;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let Self(run, reader, mut sink, work) = self;
+        let Self(run, reader, mut sink, work, sketches) = self;
         let (mut full, mut energy, mut nothing) = (Mask::EMPTY, 0.0, Ahead::NOTHING);
         for window in run.windows() {
             full.fill(&window);
@@ -72,7 +75,9 @@ impl Kernel for Tiles<'_, '_> {
             };
             codec.unpack::<V>(bytes, work);
             let write = inlined!(|row, sums| sink.write::<V>(window.row(row), sums));
-            energy += codec.expand(bytes, window.height, (work, &mut nothing), write);
+            let sent = codec.expand(bytes, window.height, (work, &mut nothing), write);
+            sketches.note_noise(sent * codec.noise(), codec.spread(bytes));
+            energy += sent;
         }
         energy
     }

@@ -9,9 +9,10 @@ use crate::tiling::SIDE;
 pub const RUNG_BITS: usize = 3;
 pub const RUNGS: usize = 1 << RUNG_BITS;
 pub const LADDER_BITS: usize = 4;
-/// The rungs that a code of one, two or three bits can name. The code is its rung's leading bits.
-pub const RUNG_OF_CODE: [&[u8]; RUNG_BITS] = [&[0, 7], &[0, 3, 5, 7], &[0, 1, 2, 3, 4, 5, 6, 7]];
-/// What each rung is rounded to for a code of two bits.
+/// A coarse scale has two bits, which are its rung's leading ones. It is one of these.
+pub const COARSE_BITS: usize = 2;
+pub const COARSE_RUNGS: [u8; 4] = [0, 3, 5, 7];
+/// What each rung is rounded to for a coarse scale.
 const ROUNDED: [u8; RUNGS] = [0, 0, 0, 3, 3, 5, 5, 7];
 
 /// A scale is a norm to the power 0.75, and so an energy to this power.
@@ -55,11 +56,13 @@ pub static LADDERS: [Ladder; 1 << LADDER_BITS] = {
 /// that are zero count for nothing.
 #[inline(always)]
 pub fn choose(energies: &[f32; SIDE], bits: usize, rungs: &mut [u8]) -> u8 {
-    if bits == 1 {
-        return choose_two(energies, rungs);
+    let (mut most, mut least, mut counts) = (0, u32::MAX, [0_u32; SIDE]);
+    for energy in energies {
+        (most, least) = (energy.to_bits().max(most), energy.to_bits().wrapping_sub(1).min(least));
     }
-    let (least, most) = range(energies);
-    let (ladder, mut counts) = (reaching(least, most), [0_u32; SIDE]);
+    let (most, least) = (f32::from_bits(most), f32::from_bits(least));
+    let shorter = &LADDERS[..LADDERS.len() - 1];
+    let ladder = shorter.iter().filter(|ladder| least < ladder.reach * most).count();
     for limit in LADDERS[ladder].limits {
         for i in 0..SIDE {
             counts[i] += u32::from(energies[i] < limit * most);
@@ -68,42 +71,10 @@ pub fn choose(energies: &[f32; SIDE], bits: usize, rungs: &mut [u8]) -> u8 {
     for i in 0..SIDE {
         rungs[i] = counts[i] as u8;
     }
-    if bits == 2 {
+    if bits == COARSE_BITS {
         rungs.iter_mut().for_each(|rung| *rung = ROUNDED[usize::from(*rung)]);
     }
     ladder as u8
-}
-
-/// As [`choose`], with only the top rung and the lowest. The two groups part midway between the
-/// extremes, on a log scale, and the ladder suits their mean energies.
-#[inline(always)]
-fn choose_two(energies: &[f32; SIDE], rungs: &mut [u8]) -> u8 {
-    let (least, most) = range(energies);
-    let (middle, mut groups) = (least.sqrt() * most.sqrt(), [(0.0, 0.0); 2]);
-    for i in 0..SIDE {
-        let is_low = energies[i] < middle;
-        rungs[i] = if is_low { RUNGS as u8 - 1 } else { 0 };
-        let (total, count) = &mut groups[usize::from(is_low)];
-        (*total, *count) = (*total + energies[i], *count + f32::from(energies[i] > 0.0));
-    }
-    let [high, low] = groups.map(|(total, count): (f32, f32)| total / count);
-    reaching(low, high) as u8
-}
-
-/// Just under the least that is not zero, and the most.
-#[inline(always)]
-fn range(energies: &[f32; SIDE]) -> (f32, f32) {
-    let (mut most, mut least) = (0, u32::MAX);
-    for energy in energies {
-        (most, least) = (energy.to_bits().max(most), energy.to_bits().wrapping_sub(1).min(least));
-    }
-    (f32::from_bits(least), f32::from_bits(most))
-}
-
-/// The shortest ladder that reaches from one energy to the other, or the first if either is NaN.
-#[inline(always)]
-fn reaching(least: f32, most: f32) -> usize {
-    LADDERS[..LADDERS.len() - 1].iter().filter(|ladder| least < ladder.reach * most).count()
 }
 
 /// From 0 at the top rung to 1 at the lowest. Rungs lie closest near the top, where most energy is.

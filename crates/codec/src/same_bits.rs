@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x96e7_29d1_e04e_6a62),
-        (2, 0x0fe4_324e_2b0f_f220),
-        (3, 0x3d27_9236_3f86_d11a),
-        (4, 0xe5f8_65b4_3419_049e),
-        (8, 0xd901_a942_1535_78df),
+        (1, 0xe447_2074_aaa7_2072),
+        (2, 0xd3b8_31eb_9b85_c522),
+        (3, 0x9633_6e66_5c39_b2a5),
+        (4, 0xd762_8669_5801_11c8),
+        (8, 0x85b4_f6b5_a039_916d),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x3a25_c4a7_4f9f_0a88, "{found:x}");
+    assert!(found == 0x3ae8_eace_afe1_4ad8, "{found:x}");
 }
 
 #[test]

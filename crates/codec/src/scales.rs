@@ -8,17 +8,22 @@ use bytemuck::Zeroable;
 
 use crate::bits::places;
 use crate::energy::Squares;
-use crate::ladder::{LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNG_OF_CODE, RUNGS, choose};
+use crate::ladder::{
+    COARSE_BITS, COARSE_RUNGS, LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose,
+};
 use crate::mask::Mask;
 use crate::memory::{Row, get, only, set, times};
 use crate::simd::{Line, Vector, inlined, unrolled};
-use crate::tiling::{ACROSS, SIDE, Tile};
+use crate::tiling::{ACROSS, LEAST_ROWS, SIDE, Tile};
 
-/// Rows or columns with fewer live values than this, on average, have no scales.
+/// Rows or columns with fewer live values than this, on average, have no scales, but for the
+/// columns of a low matrix.
 const LEAST_VALUES: usize = 8;
 /// Scattered zeros and coarse rungs escape the inequality. Scales
 /// that would multiply the noise by more are not used.
 const MOST_GAIN: f32 = 1.1;
+/// Coarse scales are first tried on so many ladders.
+const COARSE_TRIES: usize = 3;
 /// The bytes of all rungs, and one to spare.
 const PACKED_ROOM: usize = 2 * SIDE * RUNG_BITS / 8 + 1;
 
@@ -35,15 +40,16 @@ impl Scaled {
 
     /// Of a tile with this `mask`, which would be `full` without zeros.
     pub fn new(mask: &Mask, full: &Mask, column_bits: usize) -> Self {
-        let sent = |of: fn(&Mask) -> u64| {
+        let sent = |of: fn(&Mask) -> u64, least: usize| {
             let pays = |mask| {
                 let scales = of(mask).count_ones() as usize;
-                scales > 1 && mask.count >= LEAST_VALUES * scales
+                scales > 1 && mask.count >= least * scales
             };
             if pays(mask) && pays(full) { of(mask) } else { 0 }
         };
-        let columns = if column_bits > 0 { sent(|mask| mask.live_columns) } else { 0 };
-        Self { columns, rows: sent(|mask| mask.live_rows), column_bits }
+        let least = if column_bits == COARSE_BITS { LEAST_ROWS } else { LEAST_VALUES };
+        let columns = if column_bits > 0 { sent(|mask| mask.live_columns, least) } else { 0 };
+        Self { columns, rows: sent(|mask| mask.live_rows, LEAST_VALUES), column_bits }
     }
 
     /// In bytes.
@@ -93,30 +99,36 @@ impl Codes {
                 codes.ladders[0] = choose(energies, scaled.column_bits, rungs);
             }
 
-            let (inverses, mut rows) = (codes.columns::<V>(&codes.ladder(0).inverses), [0.0; SIDE]);
-            for row in 0..mask.height() {
-                let mut squares = Squares::new();
-                squares.add(product(get(tile, row), inverses));
-                rows[row] = squares.total();
-            }
-            if scaled.rows != 0 {
-                codes.ladders[1] = choose(&rows, RUNG_BITS, &mut codes.rungs[SIDE..]);
-            }
+            for _ in 0..if scaled.column_bits == COARSE_BITS { COARSE_TRIES } else { 1 } {
+                let inverses = codes.columns::<V>(&codes.ladder(0).inverses);
+                let mut rows = [0.0; SIDE];
+                for row in 0..mask.height() {
+                    let mut squares = Squares::new();
+                    squares.add(product(get(tile, row), inverses));
+                    rows[row] = squares.total();
+                }
+                if scaled.rows != 0 {
+                    codes.ladders[1] = choose(&rows, RUNG_BITS, &mut codes.rungs[SIDE..]);
+                }
 
-            let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
-            for row in 0..mask.height() {
-                energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
+                let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
+                for row in 0..mask.height() {
+                    energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
+                }
+                if (mask.is_scattered() || scaled.column_bits == COARSE_BITS)
+                    && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
+                {
+                    // The same rungs of a shorter ladder lie closer together.
+                    codes.ladders[0] = codes.ladders[0].saturating_sub(1);
+                    continue;
+                }
+                for row in 0..mask.height() {
+                    let divided = times(product(get(tile, row), inverses), codes.row(row, by_row));
+                    set(tile, row, divided);
+                }
+                return (codes, energy);
             }
-            if (mask.is_scattered() || scaled.column_bits == 2)
-                && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
-            {
-                return (Self::EVEN, columns.total());
-            }
-            for row in 0..mask.height() {
-                let divided = times(product(get(tile, row), inverses), codes.row(row, by_row));
-                set(tile, row, divided);
-            }
-            (codes, energy)
+            (Self::EVEN, columns.total())
         }))
     }
 
@@ -179,7 +191,8 @@ impl Codes {
         for (place, bits) in scaled.places() {
             let pair = u16::from_le_bytes([packed[at / 8], packed[at / 8 + 1]]);
             let code = (pair >> (at % 8)) as u8 % (1 << bits);
-            codes.rungs[place] = RUNG_OF_CODE[bits - 1][usize::from(code)];
+            codes.rungs[place] =
+                if bits == COARSE_BITS { COARSE_RUNGS[usize::from(code)] } else { code };
             at += bits;
         }
         codes
@@ -203,6 +216,23 @@ impl Codes {
     #[inline(always)]
     fn row(&self, row: usize, table: &[f32; RUNGS]) -> f32 {
         table[usize::from(self.rungs[SIDE + row]) % RUNGS]
+    }
+
+    /// Over about how many values they spread the noise.
+    #[inline(always)]
+    pub fn spread(&self, mask: &Mask) -> f32 {
+        let mut spread = mask.count as f32;
+        for (side, live) in [mask.live_columns, mask.live_rows].into_iter().enumerate() {
+            let (mut squares, mut fourths) = (0.0, 0.0);
+            let is_mild = self.ladder(side).scales[RUNGS - 1] > 0.5;
+            for place in places(if is_mild { 0 } else { live }) {
+                let scale = self.ladder(side).scales[usize::from(self.rungs[SIDE * side + place])];
+                (squares, fourths) = (squares + scale * scale, fourths + scale.powi(4));
+            }
+            spread *=
+                if is_mild { 1.0 } else { squares * squares / fourths / live.count_ones() as f32 };
+        }
+        spread
     }
 
     /// Of the live values' scales: what they multiply evenly spread noise by.

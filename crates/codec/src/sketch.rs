@@ -11,6 +11,8 @@ use crate::simd::{LANES, Line, Vector, inlined};
 
 /// The energy of a sketch is that of its values to within the root of 2 over this.
 pub const BUCKETS: usize = 128;
+/// The energies of errors that are spread over more values than this add up to within about 5%.
+const FEW_VALUES: f64 = 1000.0;
 const VECTORS: usize = BUCKETS / LANES;
 
 /// The buckets come in four parts, since serde stops at arrays of 32.
@@ -69,11 +71,27 @@ pub struct Sketches {
     pub gradient: Sketch,
     /// Of the sums that it owns.
     pub delivered: Sketch,
+    /// Of the result's tiles: the energy of the noise, and each value's share of that, squared.
+    noise: f64,
+    squared_noise: f64,
 }
 
 impl Sketches {
     pub(crate) fn add(&mut self, other: &Self) {
         self.gradient.add(&other.gradient);
         self.delivered.add(&other.delivered);
+        self.noise += other.noise;
+        self.squared_noise += other.squared_noise;
+    }
+
+    /// Notes a tile of the result, with noise of this `energy` that is spread over so many `values`.
+    pub(crate) fn note_noise(&mut self, energy: f64, values: f64) {
+        self.noise += energy;
+        self.squared_noise += energy * energy / values;
+    }
+
+    /// Whether few values hold the result's noise. All members find that alike, but for rounding.
+    pub fn are_needed(&self) -> bool {
+        self.noise * self.noise < FEW_VALUES * self.squared_noise
     }
 }

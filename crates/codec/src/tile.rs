@@ -63,6 +63,14 @@ impl<'a> TileCodec<'a> {
         self.grid.noise
     }
 
+    /// Over about how many values the noise of `bytes` is spread.
+    #[inline(always)]
+    pub fn spread(&self, bytes: &[u8]) -> f64 {
+        Codes::read(self.scaled, &bytes[header::LEN..][..self.scaled.len()])
+            .spread(self.mask)
+            .into()
+    }
+
     /// In bytes. Zeros never make a tile longer.
     pub fn len(&self) -> usize {
         header::LEN + self.scaled.len() + self.grid.packed_len(self.mask.vectors())

@@ -18,9 +18,12 @@ pub const MOST_BLOCK_LEN: usize = 1 << 20;
 const SHORT_BLOCK_LEN: usize = 1 << 17;
 const LEAST_BLOCKS: usize = 32;
 
-/// A column's scale has a bit for each so many rows of a strip, up to three bits. A matrix with
-/// fewer rows is taken for a vector.
-const LEAST_ROWS: usize = 8;
+/// In a strip of fewer rows than this, a column's scale has two bits and not three.
+const FINE_ROWS: usize = 24;
+/// A matrix of fewer rows is a vector.
+pub const LEAST_ROWS: usize = 2;
+/// A matrix that is too wide even for strips of this many rows is taken for a vector.
+const LEAST_STRIP: usize = 4;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
 const PLAIN_ROWS: usize = 4;
 
@@ -51,7 +54,7 @@ impl Tiling {
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / LEAST_ROWS {
+        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / LEAST_STRIP {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -64,7 +67,7 @@ impl Tiling {
             true => SIDE,
             false => 1 << (most_len(2 * LEAST_BLOCKS) / columns).ilog2(),
         };
-        Self { columns, rows, column_bits: (rows.min(height) / LEAST_ROWS).min(3) }
+        Self { columns, rows, column_bits: if rows.min(height) < FINE_ROWS { 2 } else { 3 } }
     }
 
     pub fn block_len(self) -> usize {

@@ -39,8 +39,9 @@ pub struct Summary {
     pub added_energy: f64,
     /// The same three for a few tensors, which take turns so that a vote stays small.
     pub tensors: [[f32; 3]; 8],
-    /// Linear sketches of the gradients and of the delivered sums, over the latter's norm.
-    pub sketches: [[[f32; 32]; 4]; 2],
+    /// Linear sketches of the gradients and of the delivered sums, over the latter's norm. They
+    /// take a kilobyte, so members give them only in a step whose report needs them.
+    pub sketches: Option<[[[f32; 32]; 4]; 2]>,
     /// Someone is fetching a copy of the model, and will need the steps that follow it.
     pub keep_history: bool,
     pub snapshots: Demand,
@@ -63,17 +64,17 @@ impl Summary {
         self.traffic.bottleneck(self.shortest_wait_s)
     }
 
-    fn add(mut self, other: Self) -> Self {
-        let theirs = other.sketches.as_flattened().as_flattened();
-        let ours = self.sketches.as_flattened_mut().as_flattened_mut();
-        ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours += theirs);
+    fn add(self, other: Self) -> Self {
         let last = if other.shortest_wait_s < self.shortest_wait_s { other } else { self };
         Self {
             error_energy: self.error_energy + other.error_energy,
             residual_energy: self.residual_energy + other.residual_energy,
             added_energy: self.added_energy + other.added_energy,
             tensors: from_fn(|slot| from_fn(|i| self.tensors[slot][i] + other.tensors[slot][i])),
-            sketches: self.sketches,
+            sketches: self
+                .sketches
+                .zip(other.sketches)
+                .map(|(a, b)| from_fn(|i| from_fn(|j| from_fn(|k| a[i][j][k] + b[i][j][k])))),
             keep_history: self.keep_history || other.keep_history,
             snapshots: self.snapshots.merge(other.snapshots),
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),

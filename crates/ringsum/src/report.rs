@@ -6,7 +6,7 @@
 use std::array::from_fn;
 use std::ops::Range;
 
-use ringsum_codec::{BUCKETS, Codec, MEASURED_TENSORS, Measure, Sketches};
+use ringsum_codec::{BUCKETS, Codec, MEASURED_TENSORS, Measure, Sketch};
 use ringsum_protocol::{Gradients, Summary};
 
 use crate::backend::Sums;
@@ -78,7 +78,8 @@ struct Sketched {
 impl Sketched {
     /// `None` if there are no sketches, or they have overflowed, or the true sums are zero.
     fn new(totals: &Summary, delivered: f64, values: usize) -> Option<Self> {
-        let [gradients, sums] = totals.sketches.each_ref().map(|it| it.as_flattened().iter());
+        let [gradients, sums] =
+            totals.sketches.as_ref()?.each_ref().map(|it| it.as_flattened().iter());
         let (mut error, mut true_sum, mut fourths) = (0.0, 0.0, 0.0);
         for (&gradient, &sum) in gradients.zip(sums) {
             let square = (f64::from(sum) - f64::from(gradient)).powi(2);
@@ -111,14 +112,15 @@ fn resolution(error: f64, values: usize) -> f64 {
     error / ((values as f64).sqrt() / RESOLUTION).max(LEAST_RANGE)
 }
 
-/// One member's part of a summary's sketches.
-pub(crate) fn sketches(codec: &Codec, measures: &[Measure]) -> [[[f32; 32]; 4]; 2] {
+/// One member's part of a summary's sketches. A flush needs them, since members' residuals may be alike.
+pub(crate) fn sketches(codec: &Codec, measures: &[Measure]) -> Option<[[[f32; 32]; 4]; 2]> {
     let norm = measures.iter().map(|measure| measure.sum_energy).sum::<f64>().sqrt();
-    let Sketches { gradient, delivered } = codec.sketches();
-    [gradient, delivered].map(|sketch| {
-        let relative = |bucket: f64| if norm > 0.0 { (bucket / norm) as f32 } else { 0.0 };
-        from_fn(|part| from_fn(|i| relative(sketch.buckets()[32 * part + i])))
-    })
+    let sketches = codec.sketches();
+    let relative = |sketch: Sketch| {
+        from_fn(|part| from_fn(|i| (sketch.buckets()[32 * part + i] / norm) as f32))
+    };
+    let are_needed = norm > 0.0 && (sketches.are_needed() || codec.layout().is_flush());
+    are_needed.then(|| [sketches.gradient, sketches.delivered].map(relative))
 }
 
 /// The `error` over the energy of the `true_sum`, which is an estimate.

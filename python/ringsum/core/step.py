@@ -48,8 +48,9 @@ class Report:
     def error(self) -> float:
         """The squared error of this step's sums, over the energy of the true sums.
 
-        Later steps make up for it. It is an estimate: to about 3% on usual gradients, and to 15%
-        if a few hundred values hold the error. If the true sums are zero, it is at least 16.
+        Later steps make up for it. It is good to about 3%, or 15% if a few hundred values hold it.
+        If workers' gradients cancel, the true sums may be too small to measure. It then stops at a
+        quarter of the root of the number of values, and at least 16.
         """
         return self._raw.error if self._raw.summary or self.attempts else math.nan
 

@@ -31,7 +31,11 @@ fn draw(key: u64, position: u64) -> u64 {
 fn tiles(shape: [usize; 2]) -> (Vec<Vec<Option<usize>>>, usize) {
     let len = shape[0] * shape[1];
     let columns = if shape[1] < 32 { SIDE / shape[1] * shape[1] } else { shape[1] };
-    let column_bits = (len / columns / 8).min(3);
+    let column_bits = match len / columns {
+        0..2 => 0,
+        2..24 => 2,
+        _ => 3,
+    };
     let columns = if column_bits == 0 { SIDE } else { columns };
     let mut tiles = Vec::new();
     for top in (0..len.div_ceil(columns)).step_by(SIDE) {
@@ -134,7 +138,7 @@ fn put(tile: &[f32], places: &[Option<usize>], tensor: &mut [f32]) {
 }
 
 const SHAPES: [[usize; 2]; 9] =
-    [[64, 128], [70, 100], [500, 9], [9, 130], [17, 64], [1, 9], [1, 200], [1, 4700], [40, 33]];
+    [[64, 128], [70, 100], [500, 9], [3, 130], [17, 64], [1, 9], [1, 200], [1, 4700], [40, 33]];
 
 #[test]
 fn dense_tensors_of_any_shape_give_the_references_bits() {

@@ -25,7 +25,8 @@ impl Side {
             (0..flags.len()).for_each(|i| has_any[line(i)] |= flags[i]);
             Vec::from_iter((0..SIDE).filter(|&at| has_any[at]))
         };
-        let pays = |flags| lines(flags).len() > 1 && count(flags) >= 8 * lines(flags).len();
+        let least = if bits == 2 { 2 } else { 8 };
+        let pays = |flags| lines(flags).len() > 1 && count(flags) >= least * lines(flags).len();
         let sent = if bits > 0 && pays(live) && pays(exists) { lines(live) } else { Vec::new() };
         Self { ladder: 0, rungs: [0; SIDE], sent, bits }
     }
@@ -37,18 +38,8 @@ impl Side {
         let most = energies.into_iter().fold(0.0, f32::max);
         let least = energies.into_iter().filter(|&it| it > 0.0).fold(most, f32::min).next_down();
         let energy = |halvings: f64| (-halvings / 0.375).exp2() as f32;
-        let reaching = |least: f32, most: f32| {
-            (0..15).filter(|&ladder| least < energy(1.2 * halvings(ladder, 7.0)) * most).count()
-        };
-        if self.bits == 1 {
-            let rungs = energies.map(|it| if it < least.sqrt() * most.sqrt() { 7 } else { 0 });
-            let mean = |rung| {
-                let group = || (0..SIDE).filter(|&i| rungs[i] == rung && energies[i] > 0.0);
-                group().map(|i| energies[i]).sum::<f32>() / group().count() as f32
-            };
-            return Self { ladder: reaching(mean(7), mean(0)), rungs, ..self.clone() };
-        }
-        let ladder = reaching(least, most);
+        let falls_short = |&ladder: &usize| least < energy(1.2 * halvings(ladder, 7.0)) * most;
+        let ladder = (0..15).filter(falls_short).count();
         let rungs = energies.map(|it| {
             let is_below = |&rung: &u8| it < energy(halvings(ladder, f64::from(rung) + 0.6)) * most;
             let rung = (0..7).filter(is_below).count();
@@ -77,24 +68,29 @@ impl Scales {
         let side = |bits, line| Side::even(live, &format.exists, bits, line);
         let even =
             Self { columns: side(format.column_bits, |i| i % SIDE), rows: side(3, |i| i / SIDE) };
-        let columns = even.columns.fitted(column_squares(tile));
-        let across = each(|i| tile[i] * columns.inverse(i % SIDE));
-        let energies: [f32; SIDE] =
-            std::array::from_fn(|row| squares(&across[SIDE * row..][..SIDE]));
-        let rows = even.rows.fitted(energies);
-        let energy =
-            (0..SIDE).map(|row| energies[row] * rows.inverse(row) * rows.inverse(row)).sum();
-        let divided = each(|i| across[i] * rows.inverse(i / SIDE));
-        let scales = Self { columns, rows };
+        let fitted = even.columns.fitted(column_squares(tile));
+        for shorter in 0..if format.column_bits == 2 { 3 } else { 1 } {
+            let columns = Side { ladder: fitted.ladder.saturating_sub(shorter), ..fitted.clone() };
+            let across = each(|i| tile[i] * columns.inverse(i % SIDE));
+            let energies: [f32; SIDE] =
+                std::array::from_fn(|row| squares(&across[SIDE * row..][..SIDE]));
+            let rows = even.rows.fitted(energies);
+            let energy =
+                (0..SIDE).map(|row| energies[row] * rows.inverse(row) * rows.inverse(row)).sum();
+            let divided = each(|i| across[i] * rows.inverse(i / SIDE));
+            let scales = Self { columns, rows };
 
-        let live_rows = live.chunks(SIDE).filter(|row| row.contains(&true)).count();
-        let live_columns = (0..SIDE).filter(|&at| live[at..].iter().step_by(SIDE).any(|&it| it));
-        let is_scattered = count(live) != live_rows * live_columns.count();
-        let gain = squares(&each(|i| scales.multiply(f32::from(live[i]), i))) / count(live) as f32;
-        if (is_scattered || format.column_bits == 2) && energy * gain > 1.1 * squares(tile) {
-            return (even, tile.to_vec(), squares(tile));
+            let live_rows = live.chunks(SIDE).filter(|row| row.contains(&true)).count();
+            let live_columns =
+                (0..SIDE).filter(|&at| live[at..].iter().step_by(SIDE).any(|&it| it));
+            let is_scattered = count(live) != live_rows * live_columns.count();
+            let gain =
+                squares(&each(|i| scales.multiply(f32::from(live[i]), i))) / count(live) as f32;
+            if !(is_scattered || format.column_bits == 2) || energy * gain <= 1.1 * squares(tile) {
+                return (scales, divided, energy);
+            }
         }
-        (scales, divided, energy)
+        (even, tile.to_vec(), squares(tile))
     }
 
     pub fn multiply(&self, value: f32, at: usize) -> f32 {

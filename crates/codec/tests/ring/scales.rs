@@ -115,7 +115,9 @@ fn a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column() {
 
 #[test]
 fn quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size() {
-    for [rows, columns] in [[8, 1000], [16, 1000], [23, 1000], [64, 8000], [24, 16_000]] {
+    for [rows, columns] in
+        [[2, 1000], [4, 1000], [8, 1000], [16, 1000], [23, 1000], [64, 8000], [24, 30_000]]
+    {
         let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[rows, columns])], tuned(2, &[]));
         let is_quiet = |place: &usize| (place % columns).is_multiple_of(10);
         let gradients = ring.gradients(|_, place| if is_quiet(&place) { 0.03 } else { 1.0 });
@@ -124,6 +126,6 @@ fn quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size() {
             Vec::from_iter((0..rows * columns).filter(is_quiet).map(|at| errors[at] / 0.03));
         // Without column scales it is 130.
         let error = energy(&quiet) / quiet.len() as f64;
-        assert!(error < 3.0, "{error} at {rows} by {columns}");
+        assert!(error < 6.0, "{error} at {rows} by {columns}");
     }
 }

@@ -10,13 +10,6 @@ What is still open comes first, by class. A test that is marked as removed went 
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| a leaver misses a turnover | A leaver that has missed its view takes a full turnover of its old ring for the job's end, and writes its residual off, aloud | loss | new | **open**: Seen once in about 1,000 drawn leaves. No test |
-| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**, and impossible for a lost machine or a load: `exact_saves=True` makes periodic checkpoints exact, and is off by default. Under PyTorch a debt far above the next 32 steps is written off, as after any large spike. `test_a_resume_from_an_exact_save_has_the_bits_of_an_unbroken_run`, `test_the_wrappers_tuning_writes_off_only_a_debt_far_above_the_steps` |
-| a load parts a list under two keys | A load parts one list that a `Job`'s state has under two keys, or a NumPy array that two of its containers share | wrong | new | **open**: Shared tensors are refused, and these are not watched. No test |
-| an old growing stream repeats batches | A stream's checkpoint of 366eaa30, from after its next epoch had begun, repeats that epoch's first batches, aloud, if a task then changes the list | wrong | caused by a fix | **open**: Only checkpoints of that release or older. No test |
-| [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `ids=` shows a rank's part whatever the augmentation. Left: `Batches(range(n), size, fetch)` is not made to give `ids=`, and a `Stream` with `min_items=0` is not checked. The old sample saw both. `test_a_ranks_part_is_refused_before_any_step_whatever_its_items_are` |
-| [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: A loader dies with its decoder, and a signalled worker uses nothing that it has read. Left: a signal that reaches an in-process decoder well before it reaches the worker. `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` |
-| [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **open**: Under plain `join` a flush delivers all that is owed, as its caller has asked, and that includes an old spike's error. `tuning={"stale_above": 16}` writes that off instead. |
 | [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
@@ -44,7 +37,6 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Unchanged. `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
-| [two new seeds](bugs/two-new-seeds-fail-in-the-simulator.md) | The simulator's seeds 17180376314 and 12885411456 fail, at 366eaa30 too | lead/test | new | **open**: In one a restart never gets a copy. In the other a view is written over its rival, in lockstep |
 | write-offs with no spike | The accuracy gate's runs, which plant no spike, wrote a tensor's residual off about ten times in 15 runs, aloud | lead/test | new | **open**: Not traced. Those runs passed the gate |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
@@ -74,6 +66,20 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [a leaver misses a turnover](bugs/a-leaver-misses-a-turnover.md) | A leaver that has missed its view takes a full turnover of its old ring for the job's end, and writes its residual off, aloud | loss | new | **fixed**: It asks the store, and if cut off it tries until its own deadline. One that can reach nobody is a lost machine. Script `a_leaver_that_misses_a_turnover_asks_the_store` |
+| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **fixed** for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. **Impossible** for a lost machine or a load. **Stock** for a save that is not exact, and for the older residual of a discarded step: PowerSGD's hook loses both. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step`, `test_by_default_a_periodic_save_is_exact_if_a_thousand_steps_lie_between`, `tests/pytorch/test_stock_feedback.py` |
+| [a load parts a list under two keys](bugs/a-load-parts-a-list-under-two-keys.md) | A load parts one list that a `Job`'s state has under two keys, or a NumPy array that two of its containers share | wrong | new | **fixed**: A load keeps it as one object among dicts and lists. Where an object or a view takes part, a write to it is refused. `test_a_load_keeps_a_part_that_containers_have_under_two_keys` |
+| an old growing stream repeats batches | A stream's checkpoint of 366eaa30, from after its next epoch had begun, repeats that epoch's first batches, aloud, if a task then changes the list | wrong | caused by a fix | **fixed**: Shards that stay keep their place. `test_a_changing_stream_of_the_last_release_resumes_with_the_batches_that_it_owes` |
+| [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **fixed**: `ids=` or `min_items=` shows a rank's part, and data that declares neither is compared by one batch. `test_a_ranks_part_that_declares_nothing_is_refused_before_any_step` |
+| [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **fixed** where the signal reaches the worker or its loader. **Stock** for a decoder that is killed alone, whose reader ignores its exit code. `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal`, `test_a_decoder_that_is_killed_alone_gives_what_it_gives_under_a_stock_dataloader` |
+| [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **impossible** for a flush that delivers, by conservation. An owed round stops or saves exactly without one. `test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model` |
+| [two new seeds](bugs/two-new-seeds-fail-in-the-simulator.md) | The simulator's seeds 17180376314 and 12885411456 fail, at 366eaa30 too | lead/test | new | **fixed**: [The first](bugs/only-a-leaver-has-the-last-step.md) now ends the job in 3 s. [The second](bugs/a-lost-worker-takes-over-a-run-in-lockstep.md) could commit nothing. Each has a script |
+| [write-offs with no spike](stale-debts.md) | Under PyTorch, a healthy run writes off the debt of its first, large gradients | loss | caused by a fix | **fixed**: Debts are kept. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step` |
+| [a false report](a-true-report.md) | `report.error` is off manyfold on tiny or concentrated gradients | wrong | caused by a fix | **fixed**: `test_the_reported_error_is_true_for_tiny_and_concentrated_gradients` |
+| [quiet columns drown](scales-of-low-matrices.md) | A matrix of under 24 rows has no column scales, so Adam ends far from its optimum if columns differ in size | wrong | caused by a fix | **fixed**: `quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size` |
+| [a leaver promises a round](bugs/a-leaver-promises-a-round.md) | A newcomer waits `step_timeout` for a round that a leaver of its rack was to fetch | hang | caused by a fix | **fixed**: `nobody_waits_for_a_leaver_of_its_machine_to_fetch_a_round` |
+| [an interrupted join spends the name](bugs/an-interrupted-join-spends-the-name.md) | After Ctrl-C in `join`, the next `join` is refused as that of a finished job | crash | caused by a fix | **fixed**: `tests/core/test_interrupts.py` |
+| [a NaN went untold](bugs/a-nan-that-was-found-went-untold.md) | A NaN that was found is missed while a lock is held, and all workers repeat the step. One such batch can end a lone job | crash | new | **fixed**: `a_nan_that_was_found_is_told_while_another_thread_has_the_lock`, `test_a_batch_whose_nan_the_ring_has_refused_is_not_taken_for_a_good_one` |
 | [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **fixed**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Without, the file under the name can be torn, as under DDP. `test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save` |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **stock**: A script's own hazards are DDP's. `test_ddp_sums_a_samplers_padding_and_weighs_unequal_micro_batches_alike` |
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **stock**: The script's own torch.save. `test_under_ddp_a_restart_that_does_not_resume_saves_over_a_later_step` |

@@ -70,7 +70,12 @@ impl Settings {
     /// The defaults at this width.
     pub fn new(bits: u8) -> Result<Self, SettingsError> {
         let bits = Self::check_bits(bits)?;
-        let levels = |index| 1 << (bits as i8 + LEAST_EXTRA_BITS + index as i8).clamp(1, 8);
+        let levels = |index| match (bits, LEAST_EXTRA_BITS + index as i8) {
+            (2, -1) => 3,
+            (3, -1) => 6,
+            (4, -1) => 11,
+            (_, extra) => 1 << (bits as i8 + extra).clamp(1, 8),
+        };
         Ok(Self {
             bits,
             // Gains 16x for 14x at 2 bits, and took speech from 0.23% to 0.36% above float32's

@@ -1,33 +1,63 @@
 //! How many bits each hop gets, and when they are too few.
+//!
+//! A hop's error is in proportion to the gradients that it carries, but its bytes are not. So most
+//! hops, which carry one gradient, get the narrowest width, and a small budget buys more bits for the
+//! others, where they remove the most error. A tree of any shape therefore has the same compression.
+
+use std::cmp::Reverse;
 
 use crate::Schedule;
+use crate::tree::{Group, Tree};
 
-/// Up to this many members, extra bits would cost the ring its 15x compression.
+/// Up to this many members, extra bits would cost `bits=2` its 15x compression.
 pub(crate) const SMALL_RING: usize = 16;
+/// Costs are in these parts of a bit.
+const BIT: usize = 1 << 16;
+/// What the mean hop towards an owner may have beyond the narrowest width.
+const BUDGET: usize = 3 * BIT / 32;
 
-/// Extra bits a value for a member that sends only one chunk in `one_in` at this level of the tree.
-///
-/// Every level adds about as much quantization error as the first, yet carries a fraction of its bytes,
-/// so bits are cheap there. They follow the sender's share rather than the level's height: a member
-/// of a small rack stands for it often, and its link could not carry as many.
-pub(crate) fn extra_bits(one_in: usize, members: usize) -> i8 {
-    if members <= SMALL_RING {
-        return 0;
-    }
-    match one_in {
-        ..3 => 0,
-        3..12 => 1,
-        12..48 => 2,
-        48.. => 4,
-    }
+/// One step to a wider grid. Its figures are those of a result of 2 bits.
+struct Widening {
+    to_extra_bits: i8,
+    cost: usize,
+    /// The error that it removes for each bit, in thousandths of the hop's energy.
+    gain: usize,
 }
 
-/// Whether a *first hop*, on which a sum sets out from its part of a group, may have a bit fewer.
+/// From three levels to four, to eight and to sixteen. The error that is left is not worth a bit.
+const WIDENINGS: [Widening; 3] = [
+    Widening { to_extra_bits: 0, cost: 3 * BIT / 8, gain: 267 },
+    Widening { to_extra_bits: 1, cost: BIT, gain: 96 },
+    Widening { to_extra_bits: 2, cost: BIT, gain: 27 },
+];
+
+/// For each node of the tree, the bits beyond the result's with which it sends its sum.
 ///
-/// In the two innermost levels such hops are nearly two thirds of all on the way in, yet each error
-/// is a share of only a few gradients' energy. So that is where a bit costs the least.
-pub(crate) fn may_narrow(one_in: usize) -> bool {
-    one_in < 12
+/// If `narrow`, they start from the grid below the result's.
+pub(crate) fn extra_bits(tree: &Tree, narrow: bool) -> Vec<i8> {
+    let mut extra_bits = vec![-i8::from(narrow); tree.node_count()];
+    if !narrow && tree.member_count() <= SMALL_RING {
+        return extra_bits;
+    }
+    let mut offers = Vec::new();
+    for Group { parts, .. } in tree.groups() {
+        // A member that alone had a wider grid would load its link unevenly.
+        for &part in parts.iter().filter(|&&part| tree.members_in(part) > 1) {
+            for widening in &WIDENINGS[usize::from(!narrow)..] {
+                // It sends nothing for the chunks in which it is picked.
+                let cost = widening.cost - widening.cost / parts.len();
+                let gain = widening.gain * tree.members_in(part);
+                offers.push((Reverse(gain), part, cost, widening.to_extra_bits));
+            }
+        }
+    }
+    offers.sort_unstable();
+    let mut left = BUDGET * (tree.member_count() - 1);
+    for (_, part, cost, bits) in offers {
+        let Some(rest) = left.checked_sub(cost) else { break };
+        (left, extra_bits[part]) = (rest, bits);
+    }
+    extra_bits
 }
 
 pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<String> {

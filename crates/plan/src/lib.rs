@@ -23,7 +23,7 @@ pub use leaves::Leaves;
 use picks::Picks;
 pub use schedule::{Schedule, UnknownSchedule};
 pub use tree::Site;
-use tree::{Group, Tree};
+use tree::Tree;
 
 /// One end of a message on its way to a chunk's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,7 @@ pub struct Hop {
     /// The member at the other end, by its rank.
     pub member: usize,
     /// How many more bits a value that message has than the result. The codec keeps to 1 to 8.
+    /// At -1 it has the next coarser grid, which is less than a bit narrower.
     pub extra_bits: i8,
 }
 
@@ -52,10 +53,6 @@ pub struct Route {
 enum Path {
     /// From each part to the next, always in the same direction.
     Ring,
-    /// From each part to a neighbour, the shorter way round. Every hop quantizes all that came before
-    /// it, so two short chains make less noise than one long one, from the same bytes. They also
-    /// take fewer hops.
-    BothWays,
     /// Straight between the picked part and each of the others.
     Star,
     /// Along a binomial tree: each part that has a message passes it half way to the next that has.
@@ -66,21 +63,9 @@ impl Path {
     /// The position that a sum goes to next, on its way to position 0.
     fn next(self, position: usize, size: usize) -> usize {
         match self {
-            Self::BothWays if 2 * position < size => position - 1,
-            Self::BothWays | Self::Ring => (position + 1) % size,
+            Self::Ring => (position + 1) % size,
             Self::Star => 0,
             Self::Halving => position & (position - 1),
-        }
-    }
-
-    /// Whether nothing in the group is sent to this position. In a star, only half are counted.
-    fn is_first_hop(self, position: usize, size: usize) -> bool {
-        match self {
-            Self::BothWays | Self::Halving => {
-                (1..size).all(|sender| self.next(sender, size) != position)
-            }
-            Self::Star => 2 * position <= size,
-            Self::Ring => false,
         }
     }
 
@@ -88,7 +73,7 @@ impl Path {
     fn before(self, position: usize, size: usize) -> usize {
         match self {
             Self::Ring => position - 1,
-            Self::BothWays | Self::Star | Self::Halving => self.next(position, size),
+            Self::Star | Self::Halving => self.next(position, size),
         }
     }
 }
@@ -98,7 +83,8 @@ impl Path {
 pub struct Plan {
     schedule: Schedule,
     bits: u8,
-    narrow_first_hops: bool,
+    /// By node of the tree.
+    extra_bits: Vec<i8>,
     reduce: Path,
     gather: Path,
     tree: Tree,
@@ -133,9 +119,7 @@ impl Plan {
         };
         let (tree, reduce, gather) = match schedule {
             Schedule::Flat => (Tree::flat(sites.len()), Path::Ring, Path::Ring),
-            Schedule::Nested | Schedule::Auto => {
-                (Tree::new(sites, 4), Path::BothWays, Path::BothWays)
-            }
+            Schedule::Nested | Schedule::Auto => (Tree::new(sites, 4), Path::Star, Path::Halving),
             Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
@@ -143,12 +127,15 @@ impl Plan {
         // In stars of 16, even a short chunk too many would unbalance its owner.
         let ends_short = schedule == Schedule::Nested;
         let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
-        Self { schedule, bits, narrow_first_hops: false, reduce, gather, tree, picks, bounds }
+        let extra_bits = bits::extra_bits(&tree, false);
+        Self { schedule, bits, extra_bits, reduce, gather, tree, picks, bounds }
     }
 
-    /// Gives a bit fewer to the hops that carry the fewest gradients: 2 bits then make 16x.
-    pub fn with_narrow_first_hops(self, narrow_first_hops: bool) -> Self {
-        Self { narrow_first_hops, ..self }
+    /// Gives a coarser grid to the hops that carry the fewest gradients: 2 bits then make 16x.
+    pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
+        // A flat ring's hops carry many gradients, although each part is one member.
+        let narrow = narrow && self.schedule != Schedule::Flat;
+        Self { extra_bits: bits::extra_bits(&self.tree, narrow), ..self }
     }
 
     /// Adds the blocks up to `end`, which most steps leave empty. The others keep their chunks.
@@ -194,11 +181,7 @@ impl Plan {
         if let Some((group, place)) = self.tree.groups_above(member).next() {
             let lap = self.picks.lap(group.level);
             order.sort_by_cached_key(|&chunk| {
-                let ahead = group.distance(place, self.picks.pick(group, chunk));
-                let way_to_go = match self.reduce {
-                    Path::BothWays => ahead.min(group.parts.len() - ahead),
-                    Path::Ring | Path::Star | Path::Halving => ahead,
-                };
+                let way_to_go = group.distance(place, self.picks.pick(group, chunk));
                 (chunk == 0, Reverse(chunk / lap), Reverse(way_to_go))
             });
         }
@@ -227,10 +210,7 @@ impl Plan {
             let picked = self.picks.pick(group, chunk);
             // Positions count round the ring from the picked part, which has position 0.
             let position = group.distance(picked, place);
-            let at = |position: usize| {
-                let narrow = self.narrow_first_hops && self.reduce.is_first_hop(position, size);
-                self.representative(group.parts[(picked + position) % size], chunk, narrow)
-            };
+            let at = |position| self.representative(group.parts[(picked + position) % size], chunk);
 
             let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == position);
             let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == position);
@@ -247,13 +227,11 @@ impl Plan {
     }
 
     /// The member that stands for a node of the tree in this chunk, and the bits that it sends.
-    fn representative(&self, mut node: usize, chunk: usize, narrow: bool) -> Hop {
-        let mut one_in = 1;
-        while let Some(group @ Group { parts, .. }) = self.tree.group(node) {
-            one_in *= parts.len();
-            node = parts[self.picks.pick(group, chunk)];
+    fn representative(&self, mut node: usize, chunk: usize) -> Hop {
+        let extra_bits = self.extra_bits[node];
+        while let Some(group) = self.tree.group(node) {
+            node = group.parts[self.picks.pick(group, chunk)];
         }
-        let fewer = i8::from(narrow && bits::may_narrow(one_in));
-        Hop { member: node, extra_bits: bits::extra_bits(one_in, self.tree.member_count()) - fewer }
+        Hop { member: node, extra_bits }
     }
 }

@@ -12,7 +12,35 @@ const SCALE_BYTES: usize = 4 + 48;
 
 /// As the codec has it for a large tensor.
 pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {
-    blocks.len() * (BLOCK_VALUES * usize::from(bits) / 8 + SCALE_BYTES)
+    blocks.len() * Grid::whole(bits).tile_bytes
+}
+
+/// What the codec's quantizer costs at one width.
+#[derive(Clone, Copy)]
+struct Grid {
+    tile_bytes: usize,
+    /// The energy of the unbiased error on a Gaussian, over the input's.
+    noise: f64,
+}
+
+impl Grid {
+    fn whole(bits: u8) -> Self {
+        const NOISE: [f64; 8] = [0.5708, 0.1349, 0.0389, 0.01168, 3.5e-3, 1e-3, 3e-4, 9e-5];
+        let noise = NOISE.get(usize::from(bits) - 1).copied().unwrap_or(0.0);
+        Self { tile_bytes: BLOCK_VALUES * usize::from(bits) / 8 + SCALE_BYTES, noise }
+    }
+
+    /// Of a hop beside a result of so many `bits`.
+    fn new(bits: u8, extra_bits: i8) -> Self {
+        let narrow = |bytes, noise| Self { tile_bytes: bytes + SCALE_BYTES, noise };
+        match (bits, extra_bits) {
+            // These have 3, 6 and 11 levels.
+            (2, -1) => narrow(832, 0.2348),
+            (3, -1) => narrow(1376, 0.06458),
+            (4, -1) => narrow(1792, 0.02234),
+            _ => Self::whole(bits.saturating_add_signed(extra_bits).clamp(1, bits.max(8))),
+        }
+    }
 }
 
 /// A message's header and its TLS record.
@@ -68,9 +96,9 @@ impl Step {
         let (mut depth, mut energy) = (0, 0.0);
         for chunks in self.chunks_by_route() {
             let routes = Vec::from_iter((0..members).map(|it| self.plan.route(it, chunks[0])));
-            let blocks = chunks.iter().map(|&chunk| self.plan.blocks(chunk).len()).sum();
-            for (from, to, bits) in self.messages(&routes) {
-                let bytes = message_len(0..blocks, bits) + chunks.len() * FRAMING_BYTES;
+            let blocks: usize = chunks.iter().map(|&chunk| self.plan.blocks(chunk).len()).sum();
+            for (from, to, grid) in self.messages(&routes) {
+                let bytes = blocks * grid.tile_bytes + chunks.len() * FRAMING_BYTES;
                 for (member, other, way) in [(from, to, 0), (to, from, 1)] {
                     loads[member][way] += bytes;
                     peers[member].insert((other, way));
@@ -113,28 +141,23 @@ impl Step {
     }
 
     /// Of a hop's message, or of the result.
-    fn width(&self, hop: Option<Hop>) -> u8 {
-        let extra_bits = hop.map_or(0, |hop| hop.extra_bits);
-        self.bits.saturating_add_signed(extra_bits).clamp(1, self.bits.max(8))
+    fn grid(&self, hop: Option<Hop>) -> Grid {
+        Grid::new(self.bits, hop.map_or(0, |hop| hop.extra_bits))
     }
 
     /// The sender, receiver and width of each of a chunk's messages.
-    fn messages(&self, routes: &[Route]) -> impl Iterator<Item = (usize, usize, u8)> {
+    fn messages(&self, routes: &[Route]) -> impl Iterator<Item = (usize, usize, Grid)> {
         routes.iter().enumerate().flat_map(move |(from, route)| {
-            let sum = route.parent.map(|hop| (from, hop.member, self.width(Some(hop))));
-            route.result_to.iter().map(move |&to| (from, to, self.bits)).chain(sum)
+            let sum = route.parent.map(|hop| (from, hop.member, self.grid(Some(hop))));
+            route.result_to.iter().map(move |&to| (from, to, self.grid(None))).chain(sum)
         })
     }
 
     /// The energy of a member's message, if each gradient's is 1 and nothing is fed back.
     fn energy(&self, routes: &[Route], member: usize) -> f64 {
-        // The squared error of the best uniform grid for a Gaussian (Max, 1960), at 1 to 8 bits.
-        const LEAST_ERROR: [f64; 8] = [0.3634, 0.1188, 0.0374, 0.0115, 3.5e-3, 1e-3, 3e-4, 9e-5];
         let route = &routes[member];
         let sum: f64 = route.children.iter().map(|child| self.energy(routes, child.member)).sum();
-        let bits = self.width(route.parent);
-        // Stretching that grid until it is unbiased adds the error on top of the signal.
-        (1.0 + sum) / (1.0 - LEAST_ERROR.get(usize::from(bits) - 1).unwrap_or(&0.0))
+        (1.0 + sum) * (1.0 + self.grid(route.parent).noise)
     }
 }
 

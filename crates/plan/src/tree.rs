@@ -9,6 +9,10 @@ use std::ops::Range;
 /// Alone, its members would each need a connection to many members of every other rack.
 const SMALLEST_RACK: usize = 12;
 
+/// Parts of one or two members form groups of about this many. Each level of the tree quantizes all
+/// gradients once more, and bits are dear at the first, so it should leave little for the next.
+const FIRST_ARITY: usize = 16;
+
 /// Where a member is.
 #[derive(Clone, Copy, Debug)]
 pub struct Site<'a> {
@@ -31,6 +35,7 @@ pub(crate) struct Group {
     pub parts: Vec<usize>,
     /// Higher than the level of any group inside this one.
     pub level: usize,
+    members: usize,
 }
 
 impl Group {
@@ -80,6 +85,10 @@ impl Tree {
         self.member_count
     }
 
+    pub fn node_count(&self) -> usize {
+        self.parents.len()
+    }
+
     pub fn level_count(&self) -> usize {
         self.groups.iter().map(|group| group.level + 1).max().unwrap_or(0)
     }
@@ -91,6 +100,10 @@ impl Tree {
     /// The group that a node is, or `None` if it is a member.
     pub fn group(&self, node: usize) -> Option<&Group> {
         node.checked_sub(self.member_count).map(|index| &self.groups[index])
+    }
+
+    pub fn members_in(&self, node: usize) -> usize {
+        self.group(node).map_or(1, |group| group.members)
     }
 
     /// The groups around a member, innermost first, each with the place of the part that holds it.
@@ -108,6 +121,8 @@ impl Tree {
     /// Groups `nodes`, level upon level, until one is left, and returns it.
     fn join(&mut self, mut nodes: Vec<usize>, arity: usize, mut level: usize) -> usize {
         while nodes.len() > 1 {
+            let members: usize = nodes.iter().map(|&node| self.members_in(node)).sum();
+            let arity = if members < 3 * nodes.len() { arity.max(FIRST_ARITY) } else { arity };
             // The nearest count, and the lower of two: full groups keep shares small.
             let count = ((nodes.len() + (arity - 1) / 2) / arity).max(1);
             let bound = |index: usize| index * nodes.len() / count;
@@ -121,7 +136,8 @@ impl Tree {
         for (place, &part) in parts.iter().enumerate() {
             self.parents[part] = Some((self.groups.len(), place));
         }
-        self.groups.push(Group { parts: parts.to_vec(), level });
+        let members = parts.iter().map(|&part| self.members_in(part)).sum();
+        self.groups.push(Group { parts: parts.to_vec(), level, members });
         self.parents.push(None);
         self.parents.len() - 1
     }

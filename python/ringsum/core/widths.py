@@ -28,8 +28,9 @@ TRAINING_TUNING = {"stale_above": 16, "drains": False}
 residual is delivered whole because the gradients are zero."""
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
-_HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
-_HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}
+_HOPS = {-1: 240, 0: 255, 1: 12, 2: 3}
+_NARROW_BITS = {2: 1.625, 3: 2.6875, 4: 3.5}
+"""Of a narrow hop, where that is not a whole bit fewer: it has 3, 6 or 11 levels."""
 _SCALE_BITS = 8 * 52 / (64 * 64)
 """A tile's header, and the scales of its rows and columns."""
 _PAYLOAD_SHARE = 0.992
@@ -83,7 +84,6 @@ def _budget(compression: float) -> float:
 
 def _cost(bits: int, job_bits: int) -> float:
     """The mean bits of a value on a hop. A tensor that is wider than the job is never narrowed."""
-    hops = _HOPS_IF_NARROW if narrows_first_hops(job_bits) else _HOPS
-    least = 1 if bits == job_bits else bits
-    total = sum(count * min(8, max(least, bits + extra)) for extra, count in hops.items())
-    return total / sum(hops.values()) + _SCALE_BITS
+    least = _NARROW_BITS.get(bits, max(1, bits - 1)) if bits == job_bits else bits
+    total = sum(count * min(8, max(least, bits + extra)) for extra, count in _HOPS.items())
+    return total / sum(_HOPS.values()) + _SCALE_BITS

@@ -7,7 +7,7 @@ use crate::job::{Job, Outcome, Scratch, add_to};
 use crate::mask::{self, Mask};
 use crate::memory::{Ahead, Row, get, only, set};
 use crate::message::Writer;
-use crate::rule::{Rule, Terms};
+use crate::rule::{Overlaps, Rule, Terms};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
 use crate::tile::TileCodec;
 use crate::tiling::{ACROSS, SIDE, Window};
@@ -51,10 +51,10 @@ impl Kernel for Hop<'_, '_, '_> {
             let (mut terms, size) =
                 (rule.terms(owed.recent_energy.into(), debt), input_energy.sqrt());
             if rule.may_hold_back() {
-                let holds = overlap::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
-                terms = rule.hold_back(terms, codec.noise(), holds, their_error / input_energy);
+                let along = overlaps::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
+                terms = rule.hold_back(terms, codec.noise(), along, their_error / input_energy);
             }
-            pay::<V>(job.scratch, mask, size, terms, rule.memory);
+            pay::<V>(job.scratch, mask, size, terms);
             codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
             let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
             job.stage_accounts::<V>(window);
@@ -124,31 +124,36 @@ fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, 
     }))
 }
 
-/// How many times the residual holds the input, beyond what chance gives. The two have these norms.
+/// The input and the residual have the norms `size` and `debt`.
 #[inline(always)]
-fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f64 {
+fn overlaps<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> Overlaps {
     if debt == 0.0 {
-        return 0.0;
+        return Overlaps::default();
     }
     let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
-    let mut products = Squares::<V>::new();
+    let mut sums = [V::splat(0.0); 3];
     for row in 0..mask.height() {
         let input = per_size.times(get::<V>(&scratch.input, row));
-        let residual = per_debt.times(get::<V>(&scratch.balances.residual, row));
-        unrolled!(|i| products.0[i] = input[i].mul_add(residual[i], products.0[i]));
+        let recent = get::<V>(&scratch.balances.recent, row);
+        let owed = per_debt.times(only(get::<V>(&scratch.balances.residual, row), mask.rows[row]));
+        unrolled!(|i| {
+            sums[0] = owed[i].mul_add(input[i], sums[0]);
+            sums[1] = owed[i].mul_add(recent[i], sums[1]);
+            sums[2] = owed[i].mul_add(owed[i], sums[2]);
+        });
     }
-    let chance = (3.0 / (mask.count as f64).sqrt()).min(0.5);
-    (f64::from(products.total()) - chance) * debt / size
+    let ([input, recent, itself], debt) = (sums.map(inlined!(|it: V| it.sum())), debt / size);
+    // The squares of a live part that is far below the whole residual are lost to underflow.
+    let itself = f64::from(itself.max(f32::MIN_POSITIVE * 4096.0)) * debt * debt;
+    Overlaps { input: f64::from(input) * debt, recent: f64::from(recent) * debt, itself }
 }
 
 /// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`
 /// forget a little, where the input is live.
 #[inline(always)]
-fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, memory: f32) {
+fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms) {
     let (per_size, of_residual) = (Factor::new(1.0 / size), Factor::new(terms.of_residual / size));
     let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback as f32);
-    let released =
-        if terms.release > 0.0 { (terms.release / terms.of_residual) as f32 } else { 0.0 };
     V::call(inlined!(move || {
         let Scratch { input, balances: Balances { residual, recent }, work } = scratch;
         for row in 0..mask.height() {
@@ -156,8 +161,7 @@ fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, m
             let repaid = of_residual.times(only(get(residual, row), mask.rows[row]));
             let live = only(old, mask.rows[row]);
             set(&mut work.tile, row, plus(plus(repaid, 1.0 - holdback, input), of_recent, live));
-            let kept = plus(plus(old, memory - 1.0, live), -holdback, input);
-            set(recent, row, plus(kept, released, repaid));
+            set(recent, row, plus(old, terms.memory - 1.0, live));
         }
     }));
 }

@@ -5,9 +5,9 @@
 //!
 //! An unbiased result has the sum's energy *and* the error's. Adam divides by the root of that, so it
 //! takes shorter steps than in float32. An owner therefore shrinks its result back to about the sum's
-//! energy. That part, the *holdback*, joins its residual, and is repaid over some fifty steps: a
-//! quicker repayment would take the damping out of momentum. An owner holds back only in proportion
-//! to what it repays, and nothing in a direction that it owes much of, so its residual stays bounded.
+//! energy. That part, the *holdback*, joins both accounts like any error, and the owner pays them
+//! slowly: a quick payment would take the damping out of momentum. As `recent` is in units of each
+//! step, small steps have their holdback beside large ones, and get none of the large ones' size.
 
 use std::ops::Range;
 
@@ -15,8 +15,13 @@ use crate::settings::Settings;
 
 /// A holdback makes up for no more error than this.
 const MOST_ERROR: f64 = 0.6;
-/// An owner holds back nothing once its residual holds so many times the input.
-const MOST_HELD: f64 = 2.1;
+/// An owner that holds back pays `recent` at this share of the usual pace, and forgets it at the next.
+const SLOW_FEEDBACK: f64 = 0.1;
+const SLOW_FORGETTING: f64 = 0.25;
+/// It pays its residual at this share of the usual pace, since `recent` holds much the same.
+const SLOW_REPAYMENT: f64 = 0.5;
+/// A holdback may push the residual outwards by this share of what a full repayment pulls it in.
+const MOST_PUSH: f64 = 1.0 / 3.0;
 /// An input is *noisy* if about half of its energy is error, as when one leaf's gradient outweighs
 /// all the others. Over this range of that share, the holdback rises to [`NOISY_HOLDBACK`] in any step.
 const NOISY: Range<f64> = 0.45..0.6;
@@ -32,21 +37,28 @@ pub struct Rule {
     noise: f64,
     feedback: f64,
     repayment: f64,
+    forgetting: f64,
     shrink: f64,
     is_early: bool,
-    pub memory: f32,
 }
 
-/// What one tile sends, as fractions.
+/// What one tile sends and keeps, as fractions.
 #[derive(Clone, Copy)]
 pub struct Terms {
     pub of_recent: f64,
     pub of_residual: f64,
     /// Of the input.
     pub holdback: f64,
-    /// The part of `of_residual` that returns earlier holdbacks. `recent` leaves out that and the
-    /// holdback, or it would undo both within a few steps.
-    pub release: f64,
+    /// What `recent` keeps of itself.
+    pub memory: f32,
+}
+
+/// The residual's dot products where the input is live. It and the input are in units of the input's norm.
+#[derive(Clone, Copy, Default)]
+pub struct Overlaps {
+    pub input: f64,
+    pub recent: f64,
+    pub itself: f64,
 }
 
 impl Rule {
@@ -58,9 +70,9 @@ impl Rule {
             noise,
             feedback: pace * f64::from(settings.feedback),
             repayment: if is_on { pace * f64::from(settings.repayment) } else { 0.0 },
+            forgetting: 1.0 - f64::from(settings.memory),
             shrink: if is_on && owns_a_sum { settings.shrink.into() } else { 0.0 },
             is_early,
-            memory: settings.memory,
         }
     }
 
@@ -68,7 +80,7 @@ impl Rule {
     pub fn terms(self, recent: f64, residual: f64) -> Terms {
         let pay = |energy: f64, most: f64| most.min(self.noise / energy);
         let (of_recent, of_residual) = (pay(recent, self.feedback), pay(residual, self.repayment));
-        Terms { of_recent, of_residual, holdback: 0.0, release: 0.0 }
+        Terms { of_recent, of_residual, holdback: 0.0, memory: (1.0 - self.forgetting) as f32 }
     }
 
     pub fn may_hold_back(self) -> bool {
@@ -76,21 +88,30 @@ impl Rule {
     }
 
     /// For a tile that is quantized with this `noise`, which a sparse one has less of than its hop.
-    /// The residual `holds` the input so many times, and this share of the input's energy is `error`.
-    pub fn hold_back(self, terms: Terms, noise: f64, holds: f64, error: f64) -> Terms {
-        // It fades out beside a large residual, which may be a spike's.
-        let usual =
-            if self.is_early { 0.0 } else { (2.0 - self.repayment / terms.of_residual).max(0.0) };
+    /// This share of the input's energy is `error`.
+    pub fn hold_back(self, terms: Terms, noise: f64, residual: Overlaps, error: f64) -> Terms {
+        let usual = if self.is_early { 0.0 } else { 1.0 };
         let noisy = ((error - NOISY.start) / (NOISY.end - NOISY.start)).clamp(0.0, 1.0);
         let noisy = if noise < COARSE_NOISE { noisy } else { 0.0 };
         let full = 1.0 - (1.0 + (self.shrink * noise).min(MOST_ERROR)).sqrt().recip();
-        let fullness = (holds / MOST_HELD).clamp(0.0, 1.0);
-        let most = (full * usual).max(NOISY_HOLDBACK.min(noise.sqrt()) * noisy);
-        let holdback = most * (1.0 - fullness * fullness);
+        let holdback = (full * usual).max(NOISY_HOLDBACK.min(noise.sqrt()) * noisy);
+        if holdback == 0.0 {
+            return terms;
+        }
+        let slowed = |pace: f64, share: f64| pace * (1.0 - (1.0 - share) * noisy.max(usual));
+        let of_recent = terms.of_recent.min(slowed(self.feedback, SLOW_FEEDBACK));
+        let repaid = terms.of_residual.min(slowed(self.repayment, SLOW_REPAYMENT));
+
+        // What is held in large steps and released in small ones would pile up in the residual.
+        // So the part of this step's change that points along the residual is sent after all.
+        // That only shortens the change, and the repayment then outweighs what is left of it.
+        let push = holdback * residual.input - of_recent * residual.recent;
+        let excess = push - MOST_PUSH * self.noise;
         Terms {
+            of_recent,
+            of_residual: repaid + if excess > 0.0 { excess / residual.itself } else { 0.0 },
             holdback,
-            release: (usual * self.repayment).max(noisy * terms.of_residual),
-            ..terms
+            memory: (1.0 - slowed(self.forgetting, SLOW_FORGETTING)) as f32,
         }
     }
 }

@@ -14,14 +14,12 @@ use std::ops::Range;
 use crate::settings::Settings;
 
 /// A holdback makes up for no more error than this.
-const MOST_ERROR: f64 = 0.6;
+const MOST_ERROR: f64 = 0.65;
 /// An owner that holds back pays `recent` at this share of the usual pace, and forgets it at the next.
-const SLOW_FEEDBACK: f64 = 0.1;
+const SLOW_FEEDBACK: f64 = 1.0 / 12.0;
 const SLOW_FORGETTING: f64 = 0.25;
 /// It pays its residual at this share of the usual pace, since `recent` holds much the same.
-const SLOW_REPAYMENT: f64 = 0.5;
-/// A holdback may push the residual outwards by this share of what a full repayment pulls it in.
-const MOST_PUSH: f64 = 1.0 / 3.0;
+const SLOW_REPAYMENT: f64 = 0.75;
 /// An input is *noisy* if about half of its energy is error, as when one leaf's gradient outweighs
 /// all the others. Over this range of that share, the holdback rises to [`NOISY_HOLDBACK`] in any step.
 const NOISY: Range<f64> = 0.45..0.6;
@@ -104,12 +102,11 @@ impl Rule {
 
         // What is held in large steps and released in small ones would pile up in the residual.
         // So the part of this step's change that points along the residual is sent after all.
-        // That only shortens the change, and the repayment then outweighs what is left of it.
+        // That only shortens the change, and what is left of it is less than a full repayment.
         let push = holdback * residual.input - of_recent * residual.recent;
-        let excess = push - MOST_PUSH * self.noise;
         Terms {
             of_recent,
-            of_residual: repaid + if excess > 0.0 { excess / residual.itself } else { 0.0 },
+            of_residual: repaid + if push > 0.0 { push / residual.itself } else { 0.0 },
             holdback,
             memory: (1.0 - slowed(self.forgetting, SLOW_FORGETTING)) as f32,
         }

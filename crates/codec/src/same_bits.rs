@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x96e7_29d1_e04e_6a62),
-        (2, 0x0fe4_324e_2b0f_f220),
-        (3, 0x3d27_9236_3f86_d11a),
-        (4, 0xe5f8_65b4_3419_049e),
-        (8, 0xd901_a942_1535_78df),
+        (1, 0x3ab8_9c9f_c5bc_25c3),
+        (2, 0x1772_6ec7_5796_853e),
+        (3, 0x902b_7761_8ac8_56ae),
+        (4, 0xe79f_0543_95c4_ead2),
+        (8, 0x2878_1051_ed1e_bb9a),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x3a25_c4a7_4f9f_0a88, "{found:x}");
+    assert!(found == 0xfbb5_13a5_34a8_2d96, "{found:x}");
 }
 
 #[test]

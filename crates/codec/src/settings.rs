@@ -11,7 +11,7 @@ pub(crate) const PLAIN_BITS: u8 = 32;
 
 /// The most bits that a hop may carry beyond the result's width.
 pub const MOST_EXTRA_BITS: i8 = 4;
-/// A first hop may carry a bit fewer than the result: see [`Settings::narrow_first_hops`].
+/// A first hop may carry up to a bit fewer than the result: see [`Settings::narrow_first_hops`].
 pub const LEAST_EXTRA_BITS: i8 = -1;
 pub(crate) const HOP_WIDTHS: usize = (MOST_EXTRA_BITS - LEAST_EXTRA_BITS + 1) as usize;
 
@@ -29,7 +29,7 @@ const RETIRED: [(&[&str], &str); 6] = [
 pub struct Settings {
     /// Bits a value in a step's result, for tensors that give no width of their own.
     pub bits: u8,
-    /// Whether the plan gives a bit fewer to the hops that carry the fewest gradients.
+    /// Whether the plan gives a coarser grid to the hops that carry the fewest gradients.
     pub narrow_first_hops: bool,
     /// The quantizer's levels for those tensors, by a hop's extra bits from the least.
     pub levels: [u16; HOP_WIDTHS],
@@ -87,7 +87,7 @@ impl Settings {
             repayment: 0.02,
             // At 1, `recent` takes back each repayment of the residual, which then never shrinks.
             memory: 0.98,
-            shrink: 4.0,
+            shrink: 5.0,
             early_steps: 100,
             row_column_scales: true,
             drains: true,

@@ -5,14 +5,15 @@ use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
 use crate::conservation::assert_step_conserves;
-use crate::simulation::{Ring, Tree, energy, tensor, tuned};
+use crate::simulation::{ONE_BIT_LEAVES, Ring, Tree, energy, tensor, tuned};
 
 const MEMBERS: usize = 8;
 const SIDE: usize = 64;
 
-/// Pairs, with one bit on the first hops, as the default schedule has for eight members.
+/// Pairs, with one bit on the first hops. That has more error than any plan at 16x.
 fn ring(shape: &[usize], tuning: &[(&str, &str)]) -> Ring {
-    Ring::new(Tree::stars(&[(2, 1), (2, 2), (2, 2)]), vec![tensor(shape)], tuned(2, tuning))
+    let settings = tuned(2, &[&[ONE_BIT_LEAVES], tuning].concat());
+    Ring::new(Tree::stars(&[(2, 1), (2, 2), (2, 2)]), vec![tensor(shape)], settings)
 }
 
 /// Commits a step. Gives its error, over the larger of the sum's energy and the members' together.
@@ -182,7 +183,7 @@ fn a_lone_leaf_of_256_members_has_a_bounded_error_after_any_steps() {
     let mut ring = Ring::new(
         Tree::stars(&levels),
         vec![tensor(&[SIDE, SIDE])],
-        tuned(2, &[("early_steps", "30")]),
+        tuned(2, &[ONE_BIT_LEAVES, ("early_steps", "30")]),
     );
     let mut gradients = vec![vec![0.0; SIDE * SIDE]; 256];
     for step in 0..120 {

@@ -1,6 +1,6 @@
 //! Residuals stay bounded, and drain.
 
-use crate::simulation::{Ring, Tree, energy, tensor, tuned};
+use crate::simulation::{ONE_BIT_LEAVES, Ring, Tree, energy, tensor, tuned};
 
 /// A ring in each steady state: one that stays as in a job's first 100 steps, and one that is past
 /// them. The first repays at half the pace, and takes longer to settle.
@@ -81,8 +81,8 @@ fn steady_steps_repay_a_debt_of_their_own_size() {
 
 #[test]
 fn past_its_early_steps_a_sum_has_about_its_true_energy() {
-    let mut ring =
-        Ring::new(Tree::stars(&[(2, 1), (2, 2), (2, 2)]), vec![tensor(&[64, 64])], tuned(2, &[]));
+    let tree = Tree::stars(&[(2, 1), (2, 2), (2, 2)]);
+    let mut ring = Ring::new(tree, vec![tensor(&[64, 64])], tuned(2, &[ONE_BIT_LEAVES]));
     let mut gain = |_| {
         let gradients = ring.gradients(|_, _| 1.0);
         energy(&ring.step(&gradients).unwrap()) / gradients.iter().map(|it| energy(it)).sum::<f64>()
@@ -94,6 +94,33 @@ fn past_its_early_steps_a_sum_has_about_its_true_energy() {
         gains[99],
         gains[199]
     );
+}
+
+#[test]
+fn small_steps_have_their_holdback_beside_large_ones() {
+    let mut ring = Ring::new(Tree::stars(&[(8, 1)]), vec![tensor(&[64, 64])], tuned(2, &[]));
+    for step in 0..200 {
+        let gradients = ring.gradients(|_, _| [1e3, 1.0][step % 2]);
+        let sums = ring.step(&gradients).unwrap();
+        let gain = energy(&sums) / gradients.iter().map(|it| energy(it)).sum::<f64>();
+        assert!(step < 100 || (0.75..1.1).contains(&gain), "{gain} in step {step}");
+    }
+}
+
+/// The two tasks pull against each other by a fiftieth of their size, which no one step shows.
+#[test]
+fn what_large_steps_hold_back_and_small_ones_release_does_not_pile_up() {
+    let mut ring = Ring::new(Tree::stars(&[(2, 1)]), vec![tensor(&[64, 64])], tuned(2, &[]));
+    let pull = ring.gradients(|_, _| 0.02).swap_remove(0);
+    for step in 0..8000 {
+        let (size, sign) = [(1.0, 1.0), (1e-3, -1.0)][step % 2];
+        let mut gradients = ring.gradients(|_, _| size);
+        for gradient in &mut gradients {
+            gradient.iter_mut().zip(&pull).for_each(|(value, pull)| *value += size * sign * pull);
+        }
+        ring.step(&gradients).unwrap();
+    }
+    assert!(ring.residual_energy() < 12.0, "{}", ring.residual_energy());
 }
 
 #[test]

@@ -5,6 +5,8 @@ use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use ringsum_codec::{BadValue, Codec, Encode, Message, OWNER, Settings, TensorSpec};
 
+pub const ONE_BIT_LEAVES: (&str, &str) = ("levels", "2,4,8,16,32,64");
+
 /// For each worker but the last, which is the owner, a later worker and the width sent to it.
 /// That is at most four more than the job's.
 #[derive(Clone, Debug)]

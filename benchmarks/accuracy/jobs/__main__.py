@@ -13,8 +13,8 @@ from .runs import FLOAT32, Result, Run
 from .table import table
 from .tasks import TASKS
 
-# The rates and the codec's constants were chosen on seeds below 100.
-SEEDS = [201, 202, 203, 204, 205]
+# The rates and the codec's constants were chosen on seeds below 300.
+SEEDS = [301, 302, 303, 304, 305]
 ON_A_CPU = [name for name in TASKS if not name.startswith("large")]
 
 

@@ -22,7 +22,7 @@ class _Around:
 class Filtered(_Around):
     """The holdback's filter at 2 bits, outside the codec, where no resume loses what it holds."""
 
-    EARLY_STEPS, INTAKE, RELEASE = 100, 1 - 1.539**-0.5, 0.02
+    EARLY_STEPS, INTAKE, RELEASE = 100, 1 - 1.65**-0.5, 0.04
 
     def __init__(self, summer: Summer) -> None:
         super().__init__(summer)

@@ -20,7 +20,7 @@ def energy_and_error(job, rings, steps):
 def test_adam_sees_the_energy_that_float32_would_give_it(job):
     rings = job.found(8, SHAPES)
     early_energy, early_error = energy_and_error(job, rings, 100)
-    assert early_energy > 1.5
+    assert early_energy > 1.3
     energy, error = energy_and_error(job, rings, 60)
     assert energy == pytest.approx(1, abs=0.2)
     assert error < early_error

@@ -59,7 +59,8 @@ class Network:
         self._changed_uplinks: set[str] = set()
         self._namespaces = ExitStack()
         try:
-            self._spine = self._new_namespace()
+            self.spine = self._new_namespace()
+            """Its device `p<N>` leads to the Nth of `racks`."""
             self._ip = [find_program("ip", "iproute2"), "-batch", "-"]
             self._tc = [find_program("tc", "iproute2"), "-batch", "-"]
             for rack, names in {**self.racks, STORE_RACK: list(store_hosts)}.items():
@@ -158,7 +159,7 @@ class Network:
             links += self._link_down(f"p{index}", _UPLINK, switch, self._hosts_in(rack))
             if rate := self._uplink_rate(rack):
                 shapers.append(shaping.port_shaper(f"p{index}", rate))
-        self._configure(self._spine, links, shapers)
+        self._configure(self.spine, links, shapers)
 
     def _wire_rack(self, rack: str) -> None:
         links, shapers = _link_up(_UPLINK), []
@@ -210,7 +211,7 @@ class Network:
 
     def _reshape_uplink(self, rack: str, rate: float | None) -> None:
         port = f"p{list(self._switches).index(rack)}"
-        for switch, device in [(self._spine, port), (self._switches[rack], _UPLINK)]:
+        for switch, device in [(self.spine, port), (self._switches[rack], _UPLINK)]:
             line = shaping.no_shaper(device) if rate is None else shaping.port_shaper(device, rate)
             switch.run(self._tc, [line])
 

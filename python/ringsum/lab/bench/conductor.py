@@ -22,6 +22,8 @@ class StepRecord:
     bytes_sent: int
     """Since joining, so that heartbeats between steps count too."""
     disagreements: int
+    began: float = 0.0
+    """By the conductor's monotonic clock."""
 
 
 @dataclass(frozen=True)
@@ -57,11 +59,12 @@ def conduct(job: BenchJob, workers: Section) -> Record:
 def _step(job: BenchJob, workers: Section) -> StepRecord:
     # A worker that hears late starts late, which can only lengthen the others' time.
     notice = _NOTICE_SECONDS + _NOTICE_SECONDS_A_WORKER * job.workers
-    timed = workers.start_at(time.monotonic() + notice)
+    timed = workers.start_at(began := time.monotonic() + notice)
     checked = workers.ask()
     return StepRecord(
         seconds=timed["seconds"],
         cpu_seconds=checked["cpu_seconds"],
         bytes_sent=checked["bytes_sent"],
         disagreements=disagreements(checked["digests"]),
+        began=began,
     )

@@ -1,6 +1,7 @@
 """Runs a benchmark with all its workers on this machine, on loopback or in the lab."""
 
 import socket
+from collections.abc import Callable
 from contextlib import closing
 
 from ringsum.lab import Fleet, Process, StoreKind, Topology
@@ -9,6 +10,7 @@ from ringsum.lab.bench.conductor import Record, conduct
 from ringsum.lab.bench.job import Backend, BenchJob
 from ringsum.lab.bench.mpirun import mpirun
 from ringsum.lab.bench.section import Section
+from ringsum.lab.network import Network
 from ringsum.lab.site import print_prefixed
 
 _EXIT_SECONDS = 30.0
@@ -17,7 +19,11 @@ _ENV = {"TORCH_CPP_LOG_LEVEL": "ERROR"}
 
 
 def run_locally(
-    job: BenchJob, topology: Topology | None, store: StoreKind, slow_link: float | None
+    job: BenchJob,
+    topology: Topology | None,
+    store: StoreKind,
+    slow_link: float | None,
+    rewire: Callable[[Network], None] | None = None,
 ) -> Record:
     with (
         closing(Section()) as workers,
@@ -28,6 +34,8 @@ def run_locally(
     ):
         if slow_link:
             fleet.network.set_rate(list(fleet.workers)[-1], slow_link)
+        if rewire:
+            rewire(fleet.network)
         address = str(fleet.directory / "conductor")
         listener.bind(address)
         listener.listen(job.workers)

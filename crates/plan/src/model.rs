@@ -6,13 +6,18 @@ use std::ops::Range;
 use crate::{Hop, Plan, Route, Schedule};
 
 /// One tile. A vector's blocks are that, and a matrix's are strips of several.
-const BLOCK_VALUES: usize = 64 * 64;
+pub const BLOCK_VALUES: usize = 64 * 64;
 /// A matrix's tile has a header, and 3 bits for the scale of each row and column.
 const SCALE_BYTES: usize = 4 + 48;
 
 /// As the codec has it for a large tensor.
 pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {
-    blocks.len() * Grid::whole(bits).tile_bytes
+    hop_len(blocks, bits, 0)
+}
+
+/// The same for a hop with so many [`Hop::extra_bits`].
+pub fn hop_len(blocks: Range<usize>, bits: u8, extra_bits: i8) -> usize {
+    blocks.len() * Grid::new(bits, extra_bits).tile_bytes
 }
 
 /// What the codec's quantizer costs at one width.

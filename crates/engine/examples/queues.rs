@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_engine::{Arrival, Due, Pass, Routing, Run, Shape};
-use ringsum_plan::model::{BLOCK_VALUES, hop_len, message_len};
+use ringsum_plan::model::{BLOCK_VALUES, hop_len};
 use ringsum_plan::{Plan, Schedule, Site};
 
 /// Rates are in bits a second, `burst` is in bytes, and the rest are counts or seconds.
@@ -29,27 +29,52 @@ const DEFAULTS: [(&str, f64); 11] = [
     ("value", 2.4e-9),
     ("message", 70e-6),
 ];
-const TENSORS: usize = 100;
 const FRAME_OVER_PAYLOAD: f64 = 1514.0 / 1448.0;
 
-/// So many blocks, in equal tensors.
-struct Model(usize);
+/// Like the benchmark's speech model: twelve Conformer layers and two tables, in strips of 64 rows.
+struct Model {
+    /// The tiles before each block, and then all.
+    tiles: Vec<usize>,
+    tensor_of: Vec<usize>,
+}
+
+impl Model {
+    fn new(values: f64) -> Self {
+        let side = (0.75 * values / (12.0 * 23.0)).sqrt() / 64.0;
+        let layer = [(4., 1.), (1., 4.), (3., 1.), (1., 1.), (2., 1.), (1., 1.), (4., 1.), (1., 4.)];
+        let shapes = layer.repeat(12).into_iter().chain([(46., 1.); 2]);
+        let (mut tiles, mut tensor_of, mut total) = (vec![0], Vec::new(), 0.0);
+        for (tensor, (rows, columns)) in shapes.enumerate() {
+            let strips = f64::ceil(rows * side);
+            for _ in 0..strips as usize {
+                total += rows * side * columns * side / strips;
+                tiles.push(total as usize);
+                tensor_of.push(tensor);
+            }
+        }
+        Self { tiles, tensor_of }
+    }
+
+    fn tiles(&self, blocks: Range<usize>) -> Range<usize> {
+        self.tiles[blocks.start]..self.tiles[blocks.end]
+    }
+}
 
 impl Shape for Model {
     fn tensor_count(&self) -> usize {
-        TENSORS
+        self.tensor_of[self.tensor_of.len() - 1] + 1
     }
 
     fn tensors_in(&self, blocks: Range<usize>) -> Range<usize> {
-        blocks.start * TENSORS / self.0..(blocks.end - 1) * TENSORS / self.0 + 1
+        self.tensor_of[blocks.start]..self.tensor_of[blocks.end - 1] + 1
     }
 
     fn values(&self, blocks: Range<usize>) -> usize {
-        blocks.len() * BLOCK_VALUES
+        self.tiles(blocks).len() * BLOCK_VALUES
     }
 
     fn message_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
-        hop_len(blocks, 2, extra_bits)
+        hop_len(self.tiles(blocks), 2, extra_bits)
     }
 
     fn divisor_block(&self) -> Option<usize> {
@@ -57,8 +82,8 @@ impl Shape for Model {
     }
 
     fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan {
-        let plan = Plan::new(sites, schedule, 2, self.0, &|blocks| message_len(blocks, 2));
-        plan.with_narrow_first_hops(true)
+        Plan::new(sites, schedule, 2, self.tensor_of.len(), &|blocks| self.message_len(blocks, 0))
+            .with_narrow_first_hops(true)
     }
 }
 
@@ -96,7 +121,7 @@ fn main() {
     let count = |key| settings[key] as usize;
     let racks = Vec::from_iter((0..count("members")).map(|it| format!("{:04}", it / count("rack"))));
     let sites = Vec::from_iter(racks.iter().map(|rack| Site::from(rack.as_str())));
-    let (model, slow) = (Model(count("values").div_ceil(BLOCK_VALUES)), vec![false; sites.len()]);
+    let (model, slow) = (Model::new(settings["values"]), vec![false; sites.len()]);
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
         let routing = Arc::new(Routing::new(&sites, &slow, rank, Schedule::Auto, &model));
         let run = Run::new(routing, Duration::ZERO);
@@ -104,11 +129,13 @@ fn main() {
     }));
 
     let at = |seconds: f64, rank, event| Reverse((Duration::from_secs_f64(seconds), rank, event));
-    let mut events = BinaryHeap::from_iter((0..members.len() * TENSORS).map(|index| {
-        let (rank, tensor) = (index / TENSORS, index % TENSORS);
-        let share = (TENSORS - tensor) as f64 / TENSORS as f64;
-        at(share * settings["backward"], rank, Event::Supplied(tensor))
-    }));
+    let mut events = BinaryHeap::new();
+    for tensor in 0..model.tensor_count() {
+        let before = model.tiles[model.tensor_of.partition_point(|&it| it < tensor)];
+        let share = 1.0 - (before * BLOCK_VALUES) as f64 / settings["values"];
+        let supply = |rank| at(share * settings["backward"], rank, Event::Supplied(tensor));
+        events.extend((0..members.len()).map(supply));
+    }
     let mut cores = BinaryHeap::from(vec![Reverse(Duration::ZERO); count("cores")]);
     let seconds_per_byte = 8.0 * FRAME_OVER_PAYLOAD / settings["rate"];
     let (burst, mut end, mut longest_queue) = (settings["burst"] * seconds_per_byte, 0.0, 0.0_f64);
@@ -116,12 +143,7 @@ fn main() {
         let (member, now) = (&mut members[rank], time.as_secs_f64());
         match event {
             Event::Supplied(0) => member.run.release(time),
-            Event::Supplied(tensor) => {
-                member.run.supply(tensor, time);
-                if settings["backward"] == 0.0 {
-                    member.run.release(time);
-                }
-            }
+            Event::Supplied(tensor) => member.run.supply(tensor, time),
             Event::AtThePort(frame) => {
                 let takes = frame.bytes as f64 * seconds_per_byte;
                 member.in_free = member.in_free.max(now - takes - burst) + takes;

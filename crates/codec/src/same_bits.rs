@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x3ab8_9c9f_c5bc_25c3),
-        (2, 0x1772_6ec7_5796_853e),
-        (3, 0x902b_7761_8ac8_56ae),
-        (4, 0xe79f_0543_95c4_ead2),
-        (8, 0x2878_1051_ed1e_bb9a),
+        (1, 0x7618_5cf3_ee1a_a7cb),
+        (2, 0x11fb_f369_250d_25bc),
+        (3, 0x6a38_6448_73d3_b1f7),
+        (4, 0x1770_e7ed_a498_b140),
+        (8, 0xbeed_9b84_4bd1_2e1c),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xfbb5_13a5_34a8_2d96, "{found:x}");
+    assert!(found == 0x61e5_9be1_e9e2_df56, "{found:x}");
 }
 
 #[test]

@@ -62,7 +62,7 @@ pub struct Routing {
     /// For each tensor, the chunks that need it.
     pub chunks_of: Vec<Vec<usize>>,
     /// The chunk that holds only the job's divisor. It is sent first, and waits for no gradient,
-    /// since nothing can be encoded, and no average written, until it is back.
+    /// since no average can be written until it is back.
     pub divisor: Option<usize>,
     pub is_flush: bool,
 }

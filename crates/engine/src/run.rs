@@ -192,26 +192,10 @@ impl<F: Clone> Run<F> {
     /// How many jobs [`Run::next_job`] would give, if room for some sums is room for all.
     pub fn jobs_due(&self, has_room: impl FnOnce() -> bool) -> usize {
         let decodes = Some(self.decodes_due()).filter(|&due| due > 0 && has_room());
-        self.relays_due() + decodes.unwrap_or(0) + usize::from(self.may_start())
+        self.relays.len() + decodes.unwrap_or(0) + usize::from(self.window.next().is_some())
     }
 
-    /// No result can be decoded before the divisor, so no other chunk may get in its way.
-    fn may_encode(&self, chunk: usize) -> bool {
-        self.awaited_divisor.is_none_or(|divisor| divisor == chunk)
-    }
-
-    fn may_start(&self) -> bool {
-        self.window.next().is_some_and(|chunk| self.may_encode(chunk))
-    }
-
-    /// Nobody sends any other chunk before the divisor's has passed us.
-    fn relays_due(&self) -> usize {
-        self.relays
-            .front()
-            .filter(|&&chunk| self.may_encode(chunk))
-            .map_or(0, |_| self.relays.len())
-    }
-
+    /// Sums are decoded as averages, so none can be before the divisor.
     fn decodes_due(&self) -> usize {
         match (self.decodes.front(), self.awaited_divisor) {
             (None, _) => 0,
@@ -226,11 +210,7 @@ impl<F: Clone> Run<F> {
         &mut self,
         reserve: impl FnOnce(&Chunk) -> Option<Room>,
     ) -> Option<(usize, Due<F, Room>)> {
-        let to_encode = match self.relays_due() {
-            0 => self.may_start().then(|| self.window.start()).flatten(),
-            _ => self.relays.pop_front(),
-        };
-        if let Some(chunk) = to_encode {
+        if let Some(chunk) = self.relays.pop_front().or_else(|| self.window.start()) {
             let messages = &mut self.messages[self.routing.chunks[chunk].children.clone()];
             let children = messages.iter_mut().filter_map(Option::take).collect();
             return Some((chunk, Due::Encode { children }));
@@ -281,11 +261,15 @@ mod tests {
 
     use super::*;
 
-    /// How many chunks a member starts before any result is back, if each message has `bytes`.
-    fn started(bytes: usize) -> usize {
+    /// A leaf's run of 100 chunks, with a window of 10.
+    fn run(divisor: Option<usize>) -> Run<()> {
         let chunk = |index: usize| Chunk {
             rank: 0,
-            route: Route { parent: Some(Hop { member: 1, extra_bits: 0 }), ..Route::default() },
+            route: Route {
+                parent: Some(Hop { member: 1, extra_bits: 0 }),
+                result_from: Some(1),
+                ..Route::default()
+            },
             blocks: index..index + 1,
             tensors: 0..1,
             values: 1 << 18,
@@ -301,12 +285,17 @@ mod tests {
             chunks: (0..100).map(chunk).collect(),
             window: 10,
             chunks_of: vec![(0..100).collect()],
-            divisor: None,
+            divisor,
             is_flush: false,
         };
         let mut run = Run::new(Arc::new(routing), Duration::ZERO);
         run.release(Duration::ZERO);
-        while let Some((chunk, _)) = run.next_job(|_| Some(())) {
+        run
+    }
+
+    /// How many chunks it starts before any result is back, if each message has `bytes`.
+    fn started(run: &mut Run<()>, bytes: usize) -> usize {
+        while let Some((chunk, Due::Encode { .. })) = run.next_job(|_| Some(())) {
             run.encoded(chunk, (), bytes, Duration::ZERO);
         }
         run.outgoing.len()
@@ -314,6 +303,29 @@ mod tests {
 
     #[test]
     fn only_empty_messages_pass_the_window() {
-        assert_eq!([4, 1 << 10, 1 << 16].map(started), [100, 10, 10]);
+        assert_eq!(
+            [4, 1 << 10, 1 << 16].map(|bytes| started(&mut run(None), bytes)),
+            [100, 10, 10]
+        );
+    }
+
+    #[test]
+    fn chunks_are_sent_before_the_divisor_is_back_and_decoded_only_after_it() {
+        let mut run = run(Some(1));
+        assert_eq!(started(&mut run, 1 << 16), 10);
+        let mut decodes_after_the_result_of = |chunk| {
+            let arrival = Arrival { chunk, pass: Pass::Gather, len: Some(1 << 16) };
+            run.receive(|_| true, arrival, (), Duration::ZERO).unwrap();
+            let mut decodes = Vec::new();
+            while let Some((chunk, due)) = run.next_job(|_| Some(())) {
+                if let Due::Decode { .. } = due {
+                    decodes.push(chunk);
+                    run.decoded(chunk);
+                }
+            }
+            decodes
+        };
+        assert_eq!(decodes_after_the_result_of(2), []);
+        assert_eq!(decodes_after_the_result_of(1), [1, 2]);
     }
 }

@@ -1,10 +1,11 @@
 //! Who sends what to whom: a pure function from members, racks and sizes to routes.
 //!
-//! Members form a tree of groups, and a step is cut into chunks. For each chunk, every group picks
-//! one of its parts, and the member that stands for that part stands for the group. The others send
-//! it their sums, so that the member that stands for the root ends up owning the chunk. The result
-//! then travels back round the same groups, outermost first. All three schedules are this one
-//! construction: they differ in the size of a group, and in the path that sums take inside one.
+//! Members form a tree of groups, which follows their machines, racks and halls, and a step is cut
+//! into chunks. For each chunk, every group picks one of its parts, and the member that stands for
+//! that part stands for the group. The others send it their sums, so that the member that stands for
+//! the root ends up owning the chunk. The result then travels back through the same groups, outermost
+//! first. All three schedules are this one construction: they differ in the size of a group, and in
+//! the path that sums take inside one.
 //!
 //! Only integer arithmetic is used, so every member computes the same plan on any processor.
 
@@ -14,15 +15,17 @@ mod leaves;
 pub mod model;
 mod picks;
 mod schedule;
+mod site;
 mod tree;
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use chunks::Grain;
 pub use leaves::Leaves;
 use picks::Picks;
 pub use schedule::{Schedule, UnknownSchedule};
-pub use tree::Site;
+pub use site::{Site, distance, hall_of};
 use tree::Tree;
 
 /// One end of a message on its way to a chunk's owner.
@@ -112,7 +115,6 @@ impl Plan {
         // A tiny step costs the latency of its hops, not the time of its bytes.
         let tiny = chunks::is_tiny(result_len(0..block_count));
         let schedule = match schedule {
-            // A small ring's hops get no extra bits, so the fewest hops make the least error.
             Schedule::Auto if tiny || sites.len() <= bits::SMALL_RING => Schedule::Direct,
             Schedule::Auto => Schedule::Nested,
             chosen => chosen,
@@ -124,9 +126,8 @@ impl Plan {
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
         let picks = Picks::new(&tree);
-        // In stars of 16, even a short chunk too many would unbalance its owner.
-        let ends_short = schedule == Schedule::Nested;
-        let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
+        let grain = if schedule == Schedule::Nested { Grain::TAPERED } else { Grain::EVEN };
+        let bounds = chunks::cut(block_count, result_len, picks.periods(), grain);
         let extra_bits = bits::extra_bits(&tree, false);
         Self { schedule, bits, extra_bits, reduce, gather, tree, picks, bounds }
     }

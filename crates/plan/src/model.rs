@@ -1,6 +1,7 @@
 //! What a step would cost a whole fleet, worked out from its routes alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{repeat, repeat_n};
 use std::ops::Range;
 
 use crate::{Hop, Plan, Route, Schedule};
@@ -61,6 +62,8 @@ pub struct Cost {
     pub imbalance: f64,
     /// The most bytes that enter or leave a rack, in members' mean loads.
     pub uplink_load: f64,
+    /// The most bytes that enter or leave an outermost hall, or 0 if there is one at most.
+    pub line_bytes: f64,
     /// The most connections that a member has, counting each direction.
     pub sockets: usize,
     /// The most messages that follow one another.
@@ -73,19 +76,30 @@ pub struct Cost {
 pub struct Step {
     pub plan: Plan,
     pub rack_of: Vec<usize>,
+    /// Each member's outermost hall.
+    pub hall_of: Vec<usize>,
     pub values: usize,
     pub bits: u8,
 }
 
 impl Step {
     pub fn new(rack_sizes: &[usize], schedule: Schedule, bits: u8, values: usize) -> Self {
-        let racks = rack_sizes.iter().enumerate();
-        let rack_of: Vec<usize> = racks.flat_map(|(rack, &size)| vec![rack; size]).collect();
-        let names: Vec<String> = rack_of.iter().map(|rack| format!("r{rack:04}")).collect();
+        Self::in_halls(&[rack_sizes], schedule, bits, values)
+    }
+
+    /// Takes the sizes of each hall's racks.
+    pub fn in_halls(halls: &[&[usize]], schedule: Schedule, bits: u8, values: usize) -> Self {
+        let (mut names, mut rack_of, mut hall_of) = (Vec::new(), Vec::new(), Vec::new());
+        let racks = halls.iter().enumerate().flat_map(|(hall, it)| it.iter().zip(repeat(hall)));
+        for (rack, (&size, hall)) in racks.enumerate() {
+            names.extend(repeat_n(format!("h{hall:04}/r{rack:04}"), size));
+            rack_of.extend(repeat_n(rack, size));
+            hall_of.extend(repeat_n(hall, size));
+        }
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
         let block_count = values.div_ceil(BLOCK_VALUES);
         let plan = Plan::new(&names, schedule, bits, block_count, &|b| message_len(b, bits));
-        Self { plan, rack_of, values, bits }
+        Self { plan, rack_of, hall_of, values, bits }
     }
 
     pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
@@ -97,6 +111,7 @@ impl Step {
         // Each of these holds what goes out, and what comes in.
         let mut loads = vec![[0; 2]; members];
         let mut uplinks = vec![[0; 2]; members];
+        let mut lines = vec![[0; 2]; members];
         let mut peers = vec![BTreeSet::new(); members];
         let (mut depth, mut energy) = (0, 0.0);
         for chunks in self.chunks_by_route() {
@@ -110,11 +125,14 @@ impl Step {
                     if self.rack_of[from] != self.rack_of[to] {
                         uplinks[self.rack_of[member]][way] += bytes;
                     }
+                    if self.hall_of[from] != self.hall_of[to] {
+                        lines[self.hall_of[member]][way] += bytes;
+                    }
                 }
             }
             let owner = routes.iter().position(|route| route.parent.is_none()).unwrap();
             depth = depth.max(hops_in(&routes, owner) + hops_out(&routes, owner));
-            energy += chunks.len() as f64 * self.energy(&routes, owner);
+            energy += blocks as f64 * self.energy(&routes, owner);
         }
         let total = loads.iter().map(|[sent, _]| sent).sum::<usize>() as f64;
         let worst = |bytes: &[[usize; 2]]| {
@@ -125,9 +143,10 @@ impl Step {
             mean_bytes: total / members as f64,
             imbalance: worst(&loads),
             uplink_load: worst(&uplinks),
+            line_bytes: *lines.iter().flatten().max().unwrap() as f64,
             sockets: peers.iter().map(BTreeSet::len).max().unwrap(),
             depth,
-            error: energy / (members * self.plan.chunk_count()) as f64 - 1.0,
+            error: energy / (members * self.values.div_ceil(BLOCK_VALUES).max(1)) as f64 - 1.0,
         }
     }
 

@@ -15,7 +15,7 @@ pub enum Schedule {
     Auto,
     /// One ring of all members: the classic, which quantizes a value once for each member.
     Flat,
-    /// Rings of about 4 inside rings of about 4, with more bits where less data flows.
+    /// Stars of about 16 inside stars of about 4, with more bits where less data flows.
     Nested,
     /// Groups of about 16, whose members send straight to the group's owner.
     Direct,

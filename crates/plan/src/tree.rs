@@ -1,9 +1,11 @@
-//! The tree of groups over the members. Each machine and each rack is a subtree, so that little
+//! The tree of groups over the members. Each machine, rack and hall is a subtree, so that little
 //! traffic leaves it.
 
+use std::collections::BTreeMap;
 use std::iter;
-use std::net::IpAddr;
 use std::ops::Range;
+
+use crate::site::{Site, hall_of};
 
 /// Beside racks three times its size, a rack with fewer members than this joins a neighbour.
 /// Alone, its members would each need a connection to many members of every other rack.
@@ -12,21 +14,6 @@ const SMALLEST_RACK: usize = 12;
 /// Parts of one or two members form groups of about this many. Each level of the tree quantizes all
 /// gradients once more, and bits are dear at the first, so it should leave little for the next.
 const FIRST_ARITY: usize = 16;
-
-/// Where a member is.
-#[derive(Clone, Copy, Debug)]
-pub struct Site<'a> {
-    /// Empty if none is given.
-    pub rack: &'a str,
-    /// `None` for a member that has a machine to itself.
-    pub machine: Option<IpAddr>,
-}
-
-impl<'a> From<&'a str> for Site<'a> {
-    fn from(rack: &'a str) -> Self {
-        Self { rack, machine: None }
-    }
-}
 
 /// Two or more members, or groups, that sum among themselves.
 #[derive(Debug)]
@@ -62,22 +49,34 @@ impl Tree {
         tree
     }
 
-    /// Groups of about `arity` parts: inside each machine, then inside each rack, then across racks.
+    /// Groups of about `arity` parts: inside each machine, then each rack, and then each hall,
+    /// from the innermost halls outwards.
     pub fn new(sites: &[Site], arity: usize) -> Self {
         let mut tree = Self::ungrouped(sites.len());
         let same_machine = |&a: &usize, &b: &usize| {
             sites[a].machine.is_some() && sites[a].machine == sites[b].machine
         };
         let racks = Vec::from_iter(merged_racks(sites).into_iter().map(|rack| {
-            let members = Vec::from_iter(rack);
-            Vec::from_iter(
-                members.chunk_by(same_machine).map(|machine| tree.join(machine.to_vec(), arity, 0)),
-            )
+            let (hall, members) = (hall_of(sites[rack.start].rack), Vec::from_iter(rack));
+            let machines = members.chunk_by(same_machine);
+            (hall, Vec::from_iter(machines.map(|machine| tree.join(machine.to_vec(), arity, 0))))
         }));
-        let level = tree.level_count();
-        let roots = racks.into_iter().map(|machines| tree.join(machines, arity, level));
-        let roots = roots.collect();
-        tree.join(roots, arity, tree.level_count());
+        let (level, mut halls) = (tree.level_count(), BTreeMap::<_, Vec<usize>>::new());
+        let key = |hall| (depth(hall), hall);
+        for (hall, machines) in racks {
+            halls.entry(key(hall)).or_default().push(tree.join(machines, arity, level));
+        }
+        // Halls of one depth begin at one level, so that their groups pick alike.
+        let mut start = (usize::MAX, 0);
+        while let Some(((depth, hall), parts)) = halls.pop_last() {
+            if depth < start.0 {
+                start = (depth, tree.level_count());
+            }
+            let root = tree.join(parts, arity, start.1);
+            if let Some(name) = hall {
+                halls.entry(key(hall_of(name))).or_default().insert(0, root);
+            }
+        }
         tree
     }
 
@@ -143,19 +142,25 @@ impl Tree {
     }
 }
 
-/// The members of each rack, after those that are too small have joined a neighbour.
+/// How many halls lie around a place in this one.
+fn depth(hall: Option<&str>) -> usize {
+    iter::successors(hall, |hall| hall_of(hall)).count()
+}
+
+/// The members of each rack, after those that are too small have joined a neighbour in their hall.
 fn merged_racks(sites: &[Site]) -> Vec<Range<usize>> {
-    let sizes = || sites.chunk_by(|a, b| a.rack == b.rack).map(<[_]>::len);
-    let smallest = (sizes().max().unwrap_or(0) / 3).min(SMALLEST_RACK);
-    let mut merged: Vec<Range<usize>> = Vec::new();
-    let (mut start, mut end) = (0, 0);
-    for size in sizes() {
-        end += size;
-        if end - start >= smallest {
-            merged.push(start..end);
-            start = end;
+    let (mut merged, mut end) = (Vec::<Range<usize>>::new(), 0);
+    for hall in sites.chunk_by(|a, b| hall_of(a.rack) == hall_of(b.rack)) {
+        let sizes = || hall.chunk_by(|a, b| a.rack == b.rack).map(<[_]>::len);
+        let (smallest, mut start) = ((sizes().max().unwrap_or(0) / 3).min(SMALLEST_RACK), end);
+        for size in sizes() {
+            end += size;
+            if end - start >= smallest {
+                merged.push(start..end);
+                start = end;
+            }
         }
+        merged.last_mut().expect("the largest rack is large enough").end = end;
     }
-    merged.last_mut().expect("the largest rack is large enough").end = end;
     merged
 }

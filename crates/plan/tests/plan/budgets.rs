@@ -32,7 +32,7 @@ fn narrow_first_hops_make_it_16x_and_stay_balanced() {
         for racks in [vec![members], uneven_racks(members)] {
             let cost = Step::new(&racks, Auto, 2, VALUES).with_narrow_first_hops(true).cost();
             println!("{members} members in {} racks: {cost:.3?}", racks.len());
-            assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.8);
+            assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.48);
         }
     }
 }

@@ -2,32 +2,86 @@
 
 use std::array::from_fn;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
 
+use ringsum_plan::hall_of;
 use serde::{Deserialize, Serialize};
 
 use crate::numbering::Mark;
 use crate::outlier::Gradients;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::Demand;
-use crate::view::ResultDigest;
+use crate::view::{ResultDigest, View};
 use crate::work::Work;
 
 /// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
 const FAN_OUT: usize = 16;
 
-pub fn parent(member: usize) -> Option<usize> {
-    member.checked_sub(1).map(|before| before / FAN_OUT)
+/// By rank. Each hall's members form a tree below its first, so one vote leaves a hall.
+/// A parent always has a lower rank than its children, and the root has rank 0.
+#[derive(Clone, Debug)]
+pub struct CommitTree(Arc<[Node]>);
+
+#[derive(Clone, Debug, Default)]
+struct Node {
+    parent: Option<usize>,
+    children: Vec<usize>,
+    descendants: usize,
 }
 
-pub fn children(member: usize, members: usize) -> Range<usize> {
-    let first = member * FAN_OUT + 1;
-    first.min(members)..(first + FAN_OUT).min(members)
-}
+impl CommitTree {
+    pub fn of(view: &View) -> Self {
+        Self::new(view.members.iter().map(|member| member.worker.rack.as_str()))
+    }
 
-/// The member and all those below it.
-pub fn subtree_size(member: usize, members: usize) -> usize {
-    1 + children(member, members).map(|child| subtree_size(child, members)).sum::<usize>()
+    #[cfg(test)]
+    pub fn without_halls(members: usize) -> Self {
+        Self::new(std::iter::repeat_n("", members))
+    }
+
+    fn new<'a>(racks: impl ExactSizeIterator<Item = &'a str>) -> Self {
+        let mut nodes = vec![Node::default(); racks.len()];
+        // Who votes in each hall: the members of its own racks, and the first of each hall in it.
+        let mut voters = BTreeMap::<_, Vec<usize>>::new();
+        for (rank, rack) in racks.enumerate() {
+            let mut halls = std::iter::successors(Some(hall_of(rack)), |hall| hall.map(hall_of));
+            nodes[rank].parent = halls.find_map(|hall| {
+                let voters = voters.entry(hall).or_default();
+                voters.push(rank);
+                Some(voters[voters.len().checked_sub(2)? / FAN_OUT])
+            });
+        }
+        for rank in (0..nodes.len()).rev() {
+            if let Some(parent) = nodes[rank].parent {
+                nodes[parent].children.insert(0, rank);
+                nodes[parent].descendants += 1 + nodes[rank].descendants;
+            }
+        }
+        Self(nodes.into())
+    }
+
+    pub fn members(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn parent(&self, member: usize) -> Option<usize> {
+        self.0.get(member)?.parent
+    }
+
+    /// In the order of their ranks.
+    pub fn children(&self, member: usize) -> &[usize] {
+        self.0.get(member).map_or(&[], |node| &node.children)
+    }
+
+    /// The member's children, and then its parent.
+    pub fn neighbours(&self, member: usize) -> Vec<usize> {
+        self.children(member).iter().copied().chain(self.parent(member)).collect()
+    }
+
+    /// The member and all those below it.
+    pub fn subtree_size(&self, member: usize) -> usize {
+        1 + self.0.get(member).map_or(0, |node| node.descendants)
+    }
 }
 
 /// What members add up about a round as they vote. The commit does not depend on any of it.
@@ -121,5 +175,35 @@ impl Votes {
         }
         let summary = self.votes.values().map(|vote| vote.summary).reduce(Summary::add);
         Count::Unanimous(Vote { summary: summary.unwrap_or_default(), ..vote })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn without_halls_each_member_has_the_next_16_as_children_whatever_the_racks() {
+        let racks = Vec::from_iter((0..1000).map(|rank| format!("r{:02}", rank / 16)));
+        let tree = CommitTree::new(racks.iter().map(String::as_str));
+        assert!((1..1000).all(|rank| tree.parent(rank) == Some((rank - 1) / 16)));
+        assert_eq!([0, 1, 999].map(|rank| tree.subtree_size(rank)), [1000, 273, 1]);
+    }
+
+    #[test]
+    fn one_vote_leaves_each_hall() {
+        let racks = ["", "eu-2/r", "eu/a/r1", "eu/a/r2", "eu/b", "eu/b/r1", "eu/c", "us/a/r1"];
+        let racks = Vec::from_iter(racks.iter().flat_map(|&rack| [rack; 40]));
+        let tree = CommitTree::new(racks.iter().copied());
+        assert_eq!(tree.subtree_size(0), racks.len());
+        for hall in ["eu-2/", "eu/", "eu/a/", "eu/b/", "us/", "us/a/"] {
+            let is_in = |rank: usize| racks[rank].starts_with(hall);
+            let leaves = |&rank: &usize| is_in(rank) && !tree.parent(rank).is_some_and(is_in);
+            assert_eq!((0..racks.len()).filter(leaves).count(), 1, "{hall}");
+        }
+        for rank in 1..racks.len() {
+            let parent = tree.parent(rank).unwrap();
+            assert!(parent < rank && tree.children(parent).contains(&rank));
+        }
     }
 }

@@ -11,7 +11,7 @@ use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::commit_tree;
+use crate::commit_tree::CommitTree;
 use crate::reports::Reports;
 use crate::set::MemberSet;
 
@@ -38,6 +38,7 @@ const SHORT_LIST_BYTES: usize = 400;
 pub struct Gossip {
     me: usize,
     members: usize,
+    tree: CommitTree,
     /// The reports have grown since the last batch.
     pub has_news: bool,
     pub stretch: u32,
@@ -54,11 +55,12 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(me: usize, members: usize) -> Self {
+    pub fn new(me: usize, tree: CommitTree) -> Self {
         let told = BTreeMap::new();
         Self {
             me,
-            members,
+            members: tree.members(),
+            tree,
             has_news: true,
             stretch: 1,
             last_told: me,
@@ -122,13 +124,11 @@ impl Gossip {
         });
         if has_news && is_held {
             let around = self.around_the_suspects(reports).into_iter();
-            told.extend(around.filter(|&rank| rank < self.me).chain(commit_tree::parent(self.me)));
+            told.extend(around.filter(|&rank| rank < self.me).chain(self.tree.parent(self.me)));
         } else if has_news || self.untold == 0 {
             let last = std::mem::replace(&mut self.spread, gist.map(|gist| (gist, now)));
             let tells_one = has_news && is_thrifty && last.is_some();
-            told.extend(
-                commit_tree::children(self.me, self.members).chain(commit_tree::parent(self.me)),
-            );
+            told.extend(self.tree.neighbours(self.me));
             told.extend(self.around_the_suspects(reports));
             self.untold = neighbours.len().min(if tells_one { 1 } else { usize::MAX });
         }
@@ -166,8 +166,8 @@ impl Gossip {
         let suspects = MemberSet::from_iter(unheard);
         let first = (0..self.members).find(|&rank| !suspects.contains(rank));
         let stand_in = |orphan: usize| {
-            let parent = commit_tree::parent(orphan).filter(|&rank| suspects.contains(rank))?;
-            let mut ancestors = successors(Some(parent), |&rank| commit_tree::parent(rank));
+            let parent = self.tree.parent(orphan).filter(|&rank| suspects.contains(rank))?;
+            let mut ancestors = successors(Some(parent), |&rank| self.tree.parent(rank));
             ancestors.find(|&rank| !suspects.contains(rank)).or(first).filter(|&it| it != orphan)
         };
         let adopted = reporters.iter().filter(|&rank| stand_in(rank) == Some(self.me));
@@ -183,12 +183,13 @@ mod tests {
 
     #[test]
     fn news_reaches_the_tree_at_once_and_every_neighbour_a_few_at_a_time() {
-        let (mut gossip, neighbours) = (Gossip::new(500, 1000), BTreeSet::from_iter(0..40));
+        let (mut gossip, neighbours) =
+            (Gossip::new(500, CommitTree::without_halls(1000)), BTreeSet::from_iter(0..40));
         let reports = Reports::default();
         let batch = |n| gossip.recipients(&neighbours, &reports, Duration::from_millis(40) * n);
         let batches = Vec::from_iter((0..20).map(batch));
 
-        assert!(batches[0].contains(&commit_tree::parent(500).unwrap()));
+        assert!(batches[0].contains(&CommitTree::without_halls(1000).parent(500).unwrap()));
         assert!(batches.iter().all(|told| told.len() <= 1 + FAN_OUT));
         assert_eq!(BTreeSet::from_iter(batches.iter().flatten().copied()), neighbours);
         assert!(batches[10..].iter().all(BTreeSet::is_empty));
@@ -196,7 +197,8 @@ mod tests {
 
     #[test]
     fn a_suspect_that_has_reported_is_tried_between_repeats_and_nobody_else_is() {
-        let (mut gossip, mut reports) = (Gossip::new(3, 4), Reports::default());
+        let (mut gossip, mut reports) =
+            (Gossip::new(3, CommitTree::without_halls(4)), Reports::default());
         let report = Report { position: Default::default(), progress: Progress::Partial };
         reports.reports.insert(report, (0..4).collect());
         reports.suspicions.raise(Suspicion { suspect: 1, observer: 3 });
@@ -215,8 +217,13 @@ mod tests {
         reports.reports.insert(report, (2..337).collect());
         let (mut informed, mut tellers) = (BTreeSet::from([336]), vec![336]);
         for _hop in 0..6 {
-            let tell =
-                |me| Gossip::new(me, 337).recipients(&BTreeSet::new(), &reports, Duration::ZERO);
+            let tell = |me| {
+                Gossip::new(me, CommitTree::without_halls(337)).recipients(
+                    &BTreeSet::new(),
+                    &reports,
+                    Duration::ZERO,
+                )
+            };
             let told = tellers.into_iter().flat_map(tell);
             tellers = told.filter(|&rank| rank > 1 && informed.insert(rank)).collect();
         }

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit_tree;
 use crate::set::MemberSet;
 
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
@@ -70,13 +69,12 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn new(round: u64, rank: usize, members: usize, now: Duration) -> Self {
-        let neighbours = commit_tree::children(rank, members).chain(commit_tree::parent(rank));
+    pub fn new(round: u64, neighbours: Vec<usize>, now: Duration) -> Self {
         Self {
             round,
             since: now,
             own: Laggards::default(),
-            edges: neighbours.map(|neighbour| (neighbour, Edge::default())).collect(),
+            edges: neighbours.into_iter().map(|neighbour| (neighbour, Edge::default())).collect(),
             sequence: 0,
             quiet_until: now,
             last_sent: now,
@@ -144,7 +142,7 @@ mod tests {
 
     #[test]
     fn a_notice_is_repeated_even_without_news() {
-        let mut lateness = Lateness::new(0, 1, 2, Duration::ZERO);
+        let mut lateness = Lateness::new(0, vec![0], Duration::ZERO);
         let (second, repeat) = (Duration::from_secs(1), Duration::from_secs(2));
         assert_eq!([0, 1, 2].map(|n| lateness.notices(n * second, repeat).len()), [1, 0, 1]);
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::blocked::Blocked;
+use crate::commit_tree::CommitTree;
 use crate::decide::StoreState;
 use crate::gossip::Gossip;
 use crate::reports::Reports;
@@ -96,10 +97,11 @@ pub struct ViewChange {
 }
 
 impl ViewChange {
-    pub fn new(me: usize, members: usize, now: Duration) -> Self {
+    pub fn new(me: usize, tree: CommitTree, now: Duration) -> Self {
+        let members = tree.members();
         Self {
             reports: Reports::default(),
-            gossip: Gossip::new(me, members),
+            gossip: Gossip::new(me, tree),
             successor: None,
             blocked: None,
             accused: MemberSet::default(),
@@ -477,7 +479,7 @@ mod tests {
     /// By one member of a blocked ring of 256.
     fn reads_in_a_minute(me: usize) -> usize {
         let (members, second) = (256, Duration::from_secs(1));
-        let mut change = ViewChange::new(me, members, Duration::ZERO);
+        let mut change = ViewChange::new(me, CommitTree::without_halls(members), Duration::ZERO);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, (0..members).collect());
         change.complete_since = Some(Duration::ZERO);
@@ -512,7 +514,8 @@ mod tests {
 
     /// When it reads the store in the first 12 s, and whether it may then write. `news` comes by tick.
     fn turns(me: usize, view: &View, news: impl Fn(&mut ViewChange, u32)) -> Vec<(Duration, bool)> {
-        let mut change = ViewChange::new(me, view.members.len(), Duration::ZERO);
+        let mut change =
+            ViewChange::new(me, CommitTree::without_halls(view.members.len()), Duration::ZERO);
         let turn = |tick| {
             let now = tick * TICK;
             news(&mut change, tick);
@@ -582,7 +585,7 @@ mod tests {
     #[test]
     fn a_member_that_is_back_from_a_cut_does_not_have_one_written_out_on_its_word_alone() {
         let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
-        let mut change = ViewChange::new(0, 3, Duration::ZERO);
+        let mut change = ViewChange::new(0, CommitTree::without_halls(3), Duration::ZERO);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
         change.reports.lapsed.insert(1);
@@ -597,7 +600,7 @@ mod tests {
     #[test]
     fn a_pause_before_a_fault_holds_back_a_writer_only_from_when_it_woke() {
         let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
-        let mut change = ViewChange::new(0, 2, 9 * second);
+        let mut change = ViewChange::new(0, CommitTree::without_halls(2), 9 * second);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
         change.reports.suspicions.raise(Suspicion { suspect: 0, observer: 1 });

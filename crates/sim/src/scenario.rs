@@ -71,6 +71,14 @@ pub struct Sickness {
 }
 
 impl Scenario {
+    /// Four racks lie in halls, which give sums and votes a deeper tree.
+    pub fn rack_of(&self, worker: usize) -> String {
+        match (self.racks, worker % self.racks) {
+            (4, rack) => ["a/r0", "a/r1", "b/r2", "b/c/r3"][rack].to_owned(),
+            (_, rack) => format!("r{rack}"),
+        }
+    }
+
     pub fn draw(rng: &mut Rng) -> Self {
         // Most bugs need few workers, and small runs are cheap. The tree of votes gains a level
         // at 18 members, and another at 274.

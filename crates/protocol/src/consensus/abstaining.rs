@@ -1,10 +1,9 @@
 //! A member's part in skipping: it joins the ring's attendance to its own participation.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::{Consensus, Phase};
-use crate::commit_tree::{self, Summary};
+use crate::commit_tree::Summary;
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::roll::Roll;
@@ -230,7 +229,7 @@ impl Consensus {
             if !attendance.announce(waiting, now) {
                 break;
             }
-            self.send_cutoff(commit_tree::children(rank, self.view.members.len()));
+            self.send_cutoff(self.tree.children(rank).to_vec());
         }
         if self.skipping.attendance.report(now) {
             self.send_count();
@@ -285,18 +284,18 @@ impl Consensus {
         }
         self.open_attendance(generation);
         self.send_count();
-        self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
+        self.send_cutoff(self.tree.children(self.rank).to_vec());
     }
 
     fn send_count(&mut self) {
         let attendance = &self.skipping.attendance;
         let (generation, count) = (attendance.generation, attendance.reported.clone());
-        if let Some(parent) = commit_tree::parent(self.rank) {
+        if let Some(parent) = self.tree.parent(self.rank) {
             self.send(parent, Body::Count { generation, count });
         }
     }
 
-    fn send_cutoff(&mut self, children: Range<usize>) {
+    fn send_cutoff(&mut self, children: impl IntoIterator<Item = usize>) {
         for child in children {
             let Attendance { generation, cutoff, .. } = &self.skipping.attendance;
             self.send(child, Body::Cutoff { generation: *generation, cutoff: cutoff.clone() });
@@ -308,9 +307,9 @@ impl Consensus {
         if !(self.may_skip() || self.generation().restarts > 0) || self.is_stopped() {
             return;
         }
-        if commit_tree::parent(self.rank) == Some(sender) {
+        if self.tree.parent(self.rank) == Some(sender) {
             self.send_count();
-        } else if commit_tree::parent(sender) == Some(self.rank) {
+        } else if self.tree.parent(sender) == Some(self.rank) {
             self.send_cutoff(sender..sender + 1);
         }
     }
@@ -336,7 +335,7 @@ impl Consensus {
         count: &Count,
         now: Duration,
     ) {
-        let is_child = commit_tree::parent(sender) == Some(self.rank);
+        let is_child = self.tree.parent(sender) == Some(self.rank);
         if is_child
             && count.abstained.fits(self.view.members.len())
             && self.join_generation(generation)
@@ -412,6 +411,6 @@ impl Consensus {
 
     fn open_attendance(&mut self, generation: Generation) {
         self.skipping.attendance =
-            Attendance::new(generation, self.rank, self.view.members.len(), self.most_skipped());
+            Attendance::new(generation, self.rank, &self.tree, self.most_skipped());
     }
 }

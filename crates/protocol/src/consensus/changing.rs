@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Consensus, Output, Phase};
 use crate::blocked::Blocked;
-use crate::commit_tree::{self, Votes};
+use crate::commit_tree::{CommitTree, Votes};
 use crate::decide::Proposal;
 use crate::message::Body;
 use crate::rendezvous::{LastCommit, RunNote};
@@ -179,8 +179,7 @@ impl Consensus {
     /// Stops for good in this ring, and reports where we stand. `None` if we are outside it.
     pub(super) fn stop(&mut self, now: Duration) -> Option<&mut ViewChange> {
         if let Phase::Stepping(_) = self.phase {
-            let members = self.view.members.len();
-            let mut change = ViewChange::new(self.rank, members, now);
+            let mut change = ViewChange::new(self.rank, self.tree.clone(), now);
             let report = Report { position: self.position, progress: self.progress };
             change.reports.reports.entry(report).or_default().insert(self.rank);
             if !self.proposals.is_empty() {
@@ -468,6 +467,7 @@ impl Consensus {
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
         let last = std::mem::replace(&mut self.view, view.clone());
+        self.tree = CommitTree::of(&view);
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.recount_leavers(&last);
         self.inherited = Default::default();
@@ -511,7 +511,7 @@ impl Consensus {
         }
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
         self.begin_attendance(was_outside, now);
-        self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
+        self.meet(self.tree.neighbours(rank));
         self.join_watch_group(now);
         if self.residual_norm() != 0.0 {
             self.tell_norm();

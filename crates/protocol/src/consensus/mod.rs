@@ -34,7 +34,7 @@ use self::staying::Stay;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::breaks::Breaks;
-use crate::commit_tree::{self, Summary, Votes};
+use crate::commit_tree::{CommitTree, Summary, Votes};
 use crate::crawl::Symptom;
 use crate::decide::{Candidate, Proposal};
 use crate::detector::Detector;
@@ -163,6 +163,7 @@ pub struct Consensus {
     me: Peer,
     timing: Timing,
     view: Arc<View>,
+    tree: CommitTree,
     /// What led to our view, and what leads to its successor, as far as we have acknowledged those.
     deltas: Vec<Arc<ViewDelta>>,
     /// Our rank in `view.members`, unless we are outside.
@@ -237,6 +238,7 @@ impl Consensus {
             me,
             timing,
             view: view.clone(),
+            tree: CommitTree::of(&view),
             deltas: Vec::new(),
             rank: 0,
             neighbours: BTreeSet::new(),
@@ -482,7 +484,7 @@ impl Consensus {
             }
             (Body::Cutoff { generation, cutoff }, Some(_)) => self.hear_cutoff(generation, cutoff),
             (Body::Vote { round, vote, norm }, Some(sender)) => {
-                if round == self.position.round && commit_tree::parent(sender) == Some(self.rank) {
+                if round == self.position.round && self.tree.parent(sender) == Some(self.rank) {
                     self.norms.stage(from, Norm::after(round, norm));
                     self.count(sender, vote, now);
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Commit, Consensus, Output, Phase};
-use crate::commit_tree::{self, Count, Summary, Vote, Votes};
+use crate::commit_tree::{Count, Summary, Vote, Votes};
 use crate::decide::Proposal;
 use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
@@ -122,13 +122,13 @@ impl Consensus {
 
     pub(super) fn count(&mut self, voter: usize, vote: Vote, now: Duration) {
         let Phase::Stepping(votes) = &mut self.phase else { return };
-        let expected = 1 + commit_tree::children(self.rank, self.view.members.len()).len();
-        match (votes.cast(voter, vote, expected), commit_tree::parent(self.rank)) {
+        let expected = 1 + self.tree.children(self.rank).len();
+        match (votes.cast(voter, vote, expected), self.tree.parent(self.rank)) {
             (Count::Waiting, _) => {}
             (Count::Split, _) => {
                 self.stop(now);
                 // Some of us are about to be evicted, although nobody suspects them.
-                let children = commit_tree::children(self.rank, self.view.members.len());
+                let children = self.tree.children(self.rank).to_vec().into_iter();
                 self.report_norms(children.chain([self.rank]));
             }
             (Count::Unanimous(vote), None) => self.announce(vote, now),
@@ -146,7 +146,7 @@ impl Consensus {
             return;
         }
         let (round, norm) = (self.position.round, self.norms.latest(self.me.incarnation));
-        for child in commit_tree::children(self.rank, self.view.members.len()) {
+        for child in self.tree.children(self.rank).to_vec() {
             self.send(child, Body::Commit { round, vote, norm });
         }
         self.commit(vote.result, Some(vote.summary), now);
@@ -230,8 +230,7 @@ impl Consensus {
     pub(super) fn tell_norm(&mut self) {
         let Some(rank) = self.rank() else { return };
         let norm = self.norms.counting(self.me.incarnation);
-        let children = commit_tree::children(rank, self.view.members.len());
-        for neighbour in children.chain(commit_tree::parent(rank)) {
+        for neighbour in self.tree.neighbours(rank) {
             self.send(neighbour, Body::Norm(norm));
         }
     }
@@ -245,8 +244,8 @@ impl Consensus {
     }
 
     fn lateness_of(&mut self, round: u64, now: Duration) -> &mut Lateness {
-        let (rank, members) = (self.rank, self.view.members.len());
-        self.lateness.get_or_insert_with(|| Lateness::new(round, rank, members, now))
+        let neighbours = || self.tree.neighbours(self.rank);
+        self.lateness.get_or_insert_with(|| Lateness::new(round, neighbours(), now))
     }
 
     /// Whether our caller has stayed away for most of a `step_timeout` that the round has waited.

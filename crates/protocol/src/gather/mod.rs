@@ -20,7 +20,7 @@ pub use self::fold::Fold;
 pub use self::post::Message;
 use self::post::{Body, Post};
 pub use self::share::{MOST_BYTES, Share};
-use crate::commit_tree::{children, parent};
+use crate::commit_tree::CommitTree;
 use crate::set::MemberSet;
 use crate::view::Reason;
 
@@ -60,6 +60,7 @@ struct Open {
 pub struct Gatherer {
     rank: usize,
     members: usize,
+    tree: CommitTree,
     /// How many collectives have an answer here, and the last one's.
     answered: u64,
     answer: Arc<Share>,
@@ -70,9 +71,9 @@ pub struct Gatherer {
 }
 
 impl Gatherer {
-    pub(crate) fn new(rank: usize, members: usize) -> Self {
+    pub(crate) fn new(rank: usize, tree: CommitTree) -> Self {
         let (answered, answer, open, slow, post) = Default::default();
-        Self { rank, members, answered, answer, open, slow, post }
+        Self { rank, members: tree.members(), tree, answered, answer, open, slow, post }
     }
 
     /// The caller is before `round`. A call that is made again keeps its first contribution.
@@ -97,11 +98,15 @@ impl Gatherer {
                 );
             }
             _ if index != self.answered => {}
-            Body::Offer(share) if parent(from) == Some(self.rank) && share.fits(self.members) => {
+            Body::Offer(share)
+                if self.tree.parent(from) == Some(self.rank) && share.fits(self.members) =>
+            {
                 self.open.offers.insert(from, share);
                 self.offer_if_complete();
             }
-            Body::Answer(share) if parent(self.rank) == Some(from) && share.fits(self.members) => {
+            Body::Answer(share)
+                if self.tree.parent(self.rank) == Some(from) && share.fits(self.members) =>
+            {
                 self.pass_down(share);
             }
             Body::Awaiting(ranks) if ranks.fits(self.members) => {
@@ -112,11 +117,11 @@ impl Gatherer {
     }
 
     fn offer_if_complete(&mut self) {
-        let is_complete = self.open.offers.len() == children(self.rank, self.members).len();
+        let is_complete = self.open.offers.len() == self.tree.children(self.rank).len();
         let Some(own) = self.open.own.take_if(|_| is_complete) else { return };
         let offers = std::mem::take(&mut self.open.offers);
         let share = Arc::new(offers.values().map(Arc::as_ref).fold(own, Share::merge));
-        match parent(self.rank) {
+        match self.tree.parent(self.rank) {
             Some(parent) => self.post.put(parent, self.answered, Body::Offer(share)),
             None => self.pass_down(share),
         }
@@ -124,7 +129,7 @@ impl Gatherer {
 
     fn pass_down(&mut self, answer: Arc<Share>) {
         self.post.clear();
-        for child in children(self.rank, self.members) {
+        for &child in self.tree.children(self.rank) {
             self.post.put(child, self.answered, Body::Answer(answer.clone()));
         }
         self.slow.remove(&self.answered);
@@ -144,7 +149,7 @@ impl Gatherer {
     }
 
     fn neighbours(&self) -> impl Iterator<Item = usize> + use<> {
-        children(self.rank, self.members).chain(parent(self.rank))
+        self.tree.neighbours(self.rank).into_iter()
     }
 
     /// The messages to send now, each with its recipient and its id for [`sent`](Self::sent).

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Waiting;
-use crate::commit_tree;
+use crate::commit_tree::CommitTree;
 use crate::set::MemberSet;
 
 /// The first tensor, a third of them, two thirds, and the whole gradient. The middle two let a stall
@@ -143,7 +143,7 @@ pub struct Attendance {
     /// When that ends, while it lasts.
     speak_at: Option<Duration>,
     rank: usize,
-    first_child: usize,
+    children: Vec<usize>,
     most_skipped: usize,
     /// Each child's, and then our own.
     parts: Vec<Count>,
@@ -155,17 +155,22 @@ pub struct Attendance {
 }
 
 impl Attendance {
-    pub fn new(generation: Generation, rank: usize, members: usize, most_skipped: usize) -> Self {
+    pub fn new(
+        generation: Generation,
+        rank: usize,
+        tree: &CommitTree,
+        most_skipped: usize,
+    ) -> Self {
         if most_skipped == 0 {
             return Self::closed(generation, MemberSet::default());
         }
-        let children = commit_tree::children(rank, members);
-        let sizes = children.clone().map(|child| commit_tree::subtree_size(child, members));
-        let total = Count::of_unheard(commit_tree::subtree_size(rank, members));
+        let children = tree.children(rank);
+        let sizes = children.iter().map(|&child| tree.subtree_size(child));
+        let total = Count::of_unheard(tree.subtree_size(rank));
         Self {
             generation,
             rank,
-            first_child: children.start,
+            children: children.to_vec(),
             most_skipped,
             parts: sizes.chain([1]).map(Count::of_unheard).collect(),
             reported: total.clone(),
@@ -199,7 +204,7 @@ impl Attendance {
     /// Takes a child's count, or our own.
     pub fn hear(&mut self, from: usize, count: &Count, now: Duration) {
         let Some((own, children)) = self.parts.split_last_mut() else { return };
-        let child = children.get_mut(from.wrapping_sub(self.first_child));
+        let child = self.children.binary_search(&from).ok().map(|place| &mut children[place]);
         let Some(part) = (if from == self.rank { Some(own) } else { child }) else { return };
         if part == count {
             return;

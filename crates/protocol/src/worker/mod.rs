@@ -57,7 +57,7 @@ use self::watch::Watch;
 use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
-use crate::commit_tree::{Summary, Vote};
+use crate::commit_tree::{CommitTree, Summary, Vote};
 use crate::consensus::{self, Commit, Consensus, Timing};
 use crate::decide::Proposal;
 use crate::detector::LinkSample;
@@ -153,7 +153,7 @@ impl<B: Backend> Worker<B> {
         if consensus.rank().is_some() {
             consensus.caught_up(view.start);
         }
-        let gatherer = Gatherer::new(consensus.rank().unwrap_or(0), view.members.len());
+        let gatherer = Gatherer::new(consensus.rank().unwrap_or(0), CommitTree::of(&view));
         let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
         let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
         let mut transfer = founder.map_or_else(Transfer::default, |rank| {

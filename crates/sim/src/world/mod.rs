@@ -142,7 +142,7 @@ impl World {
             host: String::new(),
             machine: machine as u32,
             number: None,
-            rack: format!("r{}", name.0 % self.env.scenario.racks),
+            rack: self.env.scenario.rack_of(name.0),
             address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),
         }

@@ -40,11 +40,12 @@ proptest! {
         names.sort_unstable();
         let plan = Plan::new(&names, Auto, 2, 100, &|blocks| message_len(blocks, 2));
         let routes = Vec::from_iter((0..names.len()).map(|member| plan.routes(member)));
+        let of_chunk = |chunk: usize| Vec::from_iter(routes.iter().map(|routes| &routes[chunk]));
         let halls = racks.iter().flat_map(|(name, _)| name.match_indices('/').map(|(at, _)| &name[..=at]));
         for hall in halls.chain([""]) {
             let is_in = |member: usize| names[member].starts_with(hall);
-            for chunk in 0..plan.chunk_count() {
-                let inside = || (0..names.len()).filter(|&it| is_in(it)).map(|it| &routes[it][chunk]);
+            for routes in (0..plan.chunk_count()).map(of_chunk) {
+                let inside = || (0..names.len()).filter(|&it| is_in(it)).map(|it| routes[it]);
                 let last = inside().filter(|route| !route.parent.is_some_and(|it| is_in(it.member)));
                 let first = inside().filter(|route| !route.result_from.is_some_and(is_in));
                 prop_assert_eq!([last.count(), first.count()], [1, 1], "{}", hall);

@@ -81,9 +81,10 @@ class PlanCost:
     mean_bytes: float
     busiest_bytes: float
     uplink_bytes: float
+    line_bytes: float
 
 def plan_cost(
-    racks: Sequence[int], schedule: str, bits: int, narrow_first_hops: bool, values: int
+    halls: Sequence[Sequence[int]], schedule: str, bits: int, narrow_first_hops: bool, values: int
 ) -> PlanCost: ...
 
 class Log:

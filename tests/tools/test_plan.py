@@ -32,6 +32,7 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
         ("--cores 32 --threads 32", "links"),
         ("--slowness 0.25", "links"),
         ("--oversubscription 64", "uplinks"),
+        ("--halls 2 --line-rate 1gbit", "line"),
         ("--cores 1", "cores"),
         ("--slowness 2", "cores"),
     ],
@@ -49,6 +50,14 @@ def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
     four = json.loads(subprocess.check_output([*command, "--micro-batches=4"]))
     assert one["exposed_seconds"] < 0.1
     assert four["exposed_seconds"] == pytest.approx(one["seconds"] - 0.25)
+
+
+def test_two_halls_cost_two_round_trips_and_one_and_a_half_results() -> None:
+    near, far = (
+        forecast(FleetSpec(256, 10**9, 1e10, halls=2, line_round_trip=it)) for it in (0, 0.03)
+    )
+    assert far.seconds == pytest.approx(near.seconds + 0.06)
+    assert far.cost.line_bytes == pytest.approx(1.5 * 10**9 * 2.1 / 8, rel=0.03)
 
 
 def test_no_backward_pass_hides_what_its_own_tensors_cost() -> None:

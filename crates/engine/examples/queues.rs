@@ -41,7 +41,8 @@ struct Model {
 impl Model {
     fn new(values: f64) -> Self {
         let side = (0.75 * values / (12.0 * 23.0)).sqrt() / 64.0;
-        let layer = [(4., 1.), (1., 4.), (3., 1.), (1., 1.), (2., 1.), (1., 1.), (4., 1.), (1., 4.)];
+        let layer =
+            [(4., 1.), (1., 4.), (3., 1.), (1., 1.), (2., 1.), (1., 1.), (4., 1.), (1., 4.)];
         let shapes = layer.repeat(12).into_iter().chain([(46., 1.); 2]);
         let (mut tiles, mut tensor_of, mut total) = (vec![0], Vec::new(), 0.0);
         for (tensor, (rows, columns)) in shapes.enumerate() {
@@ -119,7 +120,8 @@ fn main() {
         *settings.get_mut(key).expect("a known key") = value.parse().expect("a number");
     }
     let count = |key| settings[key] as usize;
-    let racks = Vec::from_iter((0..count("members")).map(|it| format!("{:04}", it / count("rack"))));
+    let racks =
+        Vec::from_iter((0..count("members")).map(|it| format!("{:04}", it / count("rack"))));
     let sites = Vec::from_iter(racks.iter().map(|rack| Site::from(rack.as_str())));
     let (model, slow) = (Model::new(settings["values"]), vec![false; sites.len()]);
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
@@ -159,7 +161,12 @@ fn main() {
             Event::Encoded(chunk) => {
                 let planned = &member.run.routing().chunks[chunk];
                 let (is_result, bytes) = (planned.route.parent.is_none(), planned.message_bytes);
-                member.run.encoded(chunk, Frame { from: rank, chunk, is_result, bytes }, bytes, time);
+                member.run.encoded(
+                    chunk,
+                    Frame { from: rank, chunk, is_result, bytes },
+                    bytes,
+                    time,
+                );
                 member.busy_threads -= 1;
             }
             Event::Decoded(chunk) => {
@@ -191,7 +198,8 @@ fn main() {
         }
     }
     assert!(members.iter().all(|member| member.run.is_finished()));
-    let floor = 2.0 * 2.0 * settings["values"] * (1.0 - 1.0 / settings["members"]) / settings["rate"];
+    let floor =
+        2.0 * 2.0 * settings["values"] * (1.0 - 1.0 / settings["members"]) / settings["rate"];
     let (exposed, chunks) = (end - settings["backward"], members[0].run.routing().chunks.len());
     println!(
         "{exposed:.3} s, {:.2}x the floor, {chunks} chunks, at most {:.0} kB at a port",

@@ -15,19 +15,21 @@ pub struct PlanCost {
     mean_bytes: f64,
     busiest_bytes: f64,
     uplink_bytes: f64,
+    line_bytes: f64,
 }
 
-/// `racks` holds their sizes, which must add up to two or more.
+/// `halls` holds the sizes of each one's racks, which must add up to two or more.
 #[pyfunction]
 pub fn plan_cost(
-    racks: Vec<usize>,
+    halls: Vec<Vec<usize>>,
     schedule: &str,
     bits: u8,
     narrow_first_hops: bool,
     values: usize,
 ) -> PyResult<PlanCost> {
     ringsum_codec::Settings::new(bits).map_err(invalid)?;
-    let step = Step::new(&racks, schedule.parse().map_err(invalid)?, bits, values);
+    let halls = Vec::from_iter(halls.iter().map(Vec::as_slice));
+    let step = Step::in_halls(&halls, schedule.parse().map_err(invalid)?, bits, values);
     let step = step.with_narrow_first_hops(narrow_first_hops);
     let cost = step.cost();
     Ok(PlanCost {
@@ -39,5 +41,6 @@ pub fn plan_cost(
         mean_bytes: cost.mean_bytes,
         busiest_bytes: cost.mean_bytes * cost.imbalance,
         uplink_bytes: cost.mean_bytes * cost.uplink_load,
+        line_bytes: cost.line_bytes,
     })
 }

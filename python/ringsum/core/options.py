@@ -35,7 +35,7 @@ class Network(TypedDict, total=False):
     host: str | None
     """This machine, as the status and the report name it. By default its host name."""
     rack: str | None
-    """Workers of one rack keep most of their traffic inside it."""
+    """A name, or a path such as `hall/rack`. Most traffic stays inside each place that it names."""
     listen: str | None
     """`host` or `host:port`. By default the address that routes to the coordinator."""
     advertise: str | None

@@ -24,7 +24,7 @@ _PAUSE_IN_PYTORCH, _PAUSE_IN_NUMPY = 125e-6, 65e-6
 _RETURN_IN_PYTORCH, _RETURN_IN_NUMPY = 15e-6, 4e-6
 # A transformer has most of its values in about a hundred matrices, and one of them comes last.
 _LAST_TENSORS_SHARE = 0.01
-_LAST_CHUNKS_ARE_SHORTER_BY = 8
+_LAST_CHUNKS_ARE_SHORTER_BY = 10
 # To hand a chunk to another of a replica's processes, and hear back. See journal/shares.md.
 _SECONDS_PER_SHARED_JOB = 100e-6
 _RESULT_BITS_PER_NETWORK_THREAD, _MOST_NETWORK_THREADS = 1 << 28, 8
@@ -41,6 +41,11 @@ class FleetSpec:
     tensors: int = 360
     rack_size: int = 16
     oversubscription: float = 1.0
+    halls: int = 1
+    """They share the workers equally."""
+    line_rate: float = math.inf
+    """Bits a second into and out of each hall."""
+    line_round_trip: float = 0.0
     cores: float = 8.0
     """That each worker can spare."""
     threads: int | None = None
@@ -96,9 +101,9 @@ class Forecast:
 
 
 def forecast(fleet: FleetSpec) -> Forecast:
-    full, rest = divmod(fleet.workers, fleet.rack_size)
-    racks = [fleet.rack_size] * full + [rest] * (rest > 0)
-    cost = _core.plan_cost(racks, fleet.schedule, fleet.bits, fleet.narrow_first_hops, fleet.values)
+    sizes = (len(range(hall, fleet.workers, fleet.halls)) for hall in range(fleet.halls))
+    halls = [_racks(size, fleet.rack_size) for size in sizes]
+    cost = _core.plan_cost(halls, fleet.schedule, fleet.bits, fleet.narrow_first_hops, fleet.values)
 
     seconds_per_byte = 8 * _FRAME_OVER_PAYLOAD / fleet.rate
     messages = 2 * cost.chunks * (fleet.workers - 1) / fleet.workers
@@ -117,12 +122,14 @@ def forecast(fleet: FleetSpec) -> Forecast:
     limits = {
         "links": cost.busiest_bytes * seconds_per_byte,
         "uplinks": cost.uplink_bytes * seconds_per_byte / uplink_links,
+        "line": cost.line_bytes * 8 * _FRAME_OVER_PAYLOAD / fleet.line_rate,
         "cores": core_seconds / fleet.cores,
         "codec threads": codec / fleet.codec_threads,
         "network threads": network / min(max(wanted, 1), _MOST_NETWORK_THREADS),
     }
     threads = _in_series(limits["codec threads"], limits["network threads"])
-    pace = _in_series(max(limits["links"], limits["uplinks"]), max(limits["cores"], threads))
+    wire = max(limits["links"], limits["uplinks"], limits["line"])
+    pace = _in_series(wire, max(limits["cores"], threads))
 
     vote_hops = 2 * math.ceil(math.log(fleet.workers, _VOTE_FAN_OUT))
     hop = cost.mean_bytes / messages * seconds_per_byte + core_seconds / cost.chunks / 2
@@ -132,6 +139,8 @@ def forecast(fleet: FleetSpec) -> Forecast:
     returning = tensors * (_RETURN_IN_NUMPY if fleet.is_numpy else _RETURN_IN_PYTORCH)
     returning /= min(fleet.cores, 1)
     ending = (cost.hops + vote_hops) * fleet.round_trip / 2 + returning + upload
+    # The last sum, its result, a vote and the outcome each cross once.
+    ending += 2 * fleet.line_round_trip
     pauses = tensors * (_PAUSE_IN_NUMPY if fleet.is_numpy else _PAUSE_IN_PYTORCH)
     last_tensor = _LAST_TENSORS_SHARE * pace + cost.hops * hop / _LAST_CHUNKS_ARE_SHORTER_BY
     return Forecast(
@@ -143,6 +152,10 @@ def forecast(fleet: FleetSpec) -> Forecast:
         upload=upload,
         core_seconds=core_seconds,
     )
+
+
+def _racks(workers: int, rack_size: int) -> list[int]:
+    return [min(rack_size, workers - first) for first in range(0, workers, rack_size)]
 
 
 def _in_series(first: float, second: float) -> float:

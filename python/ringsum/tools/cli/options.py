@@ -86,6 +86,10 @@ SlowLink = Annotated[
         parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
     ),
 ]
+LineRate = Annotated[
+    float | None,
+    typer.Option(parser=_rate, metavar="RATE", help="Into and out of each hall, such as 40gbit."),
+]
 StateBytes = Annotated[
     float | None,
     typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),

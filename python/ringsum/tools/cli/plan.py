@@ -26,6 +26,9 @@ def plan(
     tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
     rack_size: options.RackSize = FleetSpec.rack_size,
     oversubscription: options.Oversubscription = FleetSpec.oversubscription,
+    halls: Annotated[int, typer.Option(min=1, help="They share the workers equally.")] = 1,
+    line_rate: options.LineRate = None,
+    line_round_trip_ms: Annotated[float, typer.Option(min=0, help="Between halls.")] = 0,
     cores: Annotated[
         float | None,
         typer.Option(min=0.01, help="For each worker's sum. By default 8, or 4 for each process."),
@@ -62,6 +65,8 @@ def plan(
     assert rate is not None
     if sharded and not processes:
         raise typer.BadParameter("--sharded needs --processes, the number in each replica")
+    if (line_rate or line_round_trip_ms) and halls == 1:
+        raise typer.BadParameter("a line joins halls: give --halls 2, or more")
     if measure:
         from ringsum.lab.bench.slowness import measure_slowness
 
@@ -74,6 +79,9 @@ def plan(
         tensors=tensors,
         rack_size=rack_size,
         oversubscription=oversubscription,
+        halls=halls,
+        line_rate=line_rate or FleetSpec.line_rate,
+        line_round_trip=line_round_trip_ms * 1e-3,
         cores=cores or (_CORES_PER_PROCESS * processes if processes else FleetSpec.cores),
         threads=threads,
         slowness=slowness,
@@ -100,12 +108,14 @@ def plan(
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
         figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
         figures |= {"memory_bytes": memory.usual, "peak_memory_bytes": memory.peak}
-        figures |= {"sent_bytes": cost.mean_bytes, **replica}
+        figures |= {"sent_bytes": cost.mean_bytes, "line_bytes": cost.line_bytes, **replica}
         typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
         return
 
     needed = step.core_seconds / step.limits["links"]
-    limits = ", ".join(f"{name} {seconds:.3g} s" for name, seconds in step.limits.items())
+    limits = ", ".join(
+        f"{name} {seconds:.3g} s" for name, seconds in step.limits.items() if seconds
+    )
     uses = ", ".join(f"{use} {size / 1e9:.2g}" for use, size in memory.parts.items())
     lines = {
         "schedule": f"{cost.schedule}: {cost.compression:.1f}x compression, {cost.hops} hops",
@@ -120,6 +130,8 @@ def plan(
         f"{memory.usual / 1e9:.3g} GB beside its gradient",
         "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
+    if halls > 1:
+        lines["each hall"] = f"{cost.line_bytes / 1e9:.3g} GB each way on its line, in each step"
     if processes:
         gb = {name: f"{size / 1e9:.3g} GB" for name, size in replica.items()}
         lines["each server"] = (

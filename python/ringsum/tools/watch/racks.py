@@ -53,7 +53,7 @@ def suggest(ring: Ring, metrics: Metrics, flows: Sequence[Flow]) -> Finding | No
 
     mean_bytes = sum(flow.bytes for flow in flows) / len(members)
     values = int(mean_bytes * 4 / metrics.bits)
-    plan = _core.plan_cost([*map(len, groups)], metrics.schedule, metrics.bits, False, values)
+    plan = _core.plan_cost([[*map(len, groups)]], metrics.schedule, metrics.bits, False, values)
     uplink_bytes, then_s = plan.uplink_bytes / plan.mean_bytes * mean_bytes, quick_s
     for names in ({member.name for member in group} for group in groups):
         if leaving := [f for f in flows if f.sender in names and f.receiver not in names]:

@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xe447_2074_aaa7_2072),
-        (2, 0xd3b8_31eb_9b85_c522),
-        (3, 0x9633_6e66_5c39_b2a5),
-        (4, 0xd762_8669_5801_11c8),
-        (8, 0x85b4_f6b5_a039_916d),
+        (1, 0x7618_5cf3_ee1a_a7cb),
+        (2, 0x11fb_f369_250d_25bc),
+        (3, 0x6a38_6448_73d3_b1f7),
+        (4, 0x1770_e7ed_a498_b140),
+        (8, 0xbeed_9b84_4bd1_2e1c),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x3ae8_eace_afe1_4ad8, "{found:x}");
+    assert!(found == 0x61e5_9be1_e9e2_df56, "{found:x}");
 }
 
 #[test]

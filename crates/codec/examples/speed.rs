@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
-//!     [columns=4096] [children=1] [zero_rows=0] [dtype=bfloat16] [steps=5] \
-//!     [any key of Settings::tune=...]
+//!     [columns=4096] [children=1] [zero_rows=0] [pruned=0] [owns=false] [dtype=bfloat16] \
+//!     [steps=5] [any key of Settings::tune=...]
 //! ```
 //!
-//! `zero_rows` is the share of rows that have no gradient, as in an embedding table.
+//! `zero_rows` is the share of rows that have no gradient, as in an embedding table, and `pruned`
+//! that of single values. A worker `owns` only a small part of its sums, so by default it does not.
 //! At full size this needs 24 GB of memory.
 
 use std::error::Error;
@@ -32,6 +33,8 @@ struct Options {
     columns: usize,
     children: usize,
     zero_rows: f64,
+    pruned: f64,
+    owns: bool,
     steps: u64,
     dtype: Dtype,
     settings: Settings,
@@ -45,6 +48,8 @@ fn options() -> Result<Options, Box<dyn Error>> {
         columns: 4096,
         children: 1,
         zero_rows: 0.0,
+        pruned: 0.0,
+        owns: false,
         steps: 5,
         dtype: Dtype::Float32,
         settings,
@@ -57,6 +62,8 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "columns" => options.columns = value.parse()?,
             "children" => options.children = value.parse()?,
             "zero_rows" => options.zero_rows = value.parse()?,
+            "pruned" => options.pruned = value.parse()?,
+            "owns" => options.owns = value.parse()?,
             "steps" => options.steps = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
             "bits" => options.settings = Settings::new(value.parse()?)?,
@@ -93,6 +100,7 @@ struct Worker {
     codec: Codec,
     gradients: Vec<MmapMut>,
     children: usize,
+    sender: u32,
     dtype: Dtype,
 }
 
@@ -108,7 +116,7 @@ impl Worker {
             staged: buffer(bytes),
             sums: buffer(bytes),
             checksums: vec![0; blocks.len().div_ceil(chunk_blocks)],
-            recent: [(); 2].map(|()| buffer(bytes / 2)),
+            recent: [(); 2].map(|()| buffer(bytes / 4)),
             results: vec![Vec::new(); blocks.len().div_ceil(chunk_blocks)],
         }
     }
@@ -146,11 +154,11 @@ impl Worker {
                     self.children
                 ],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
-                recent: &cast_slice(recent)[values.clone()],
+                recent: &recent[values.clone()],
                 checksum: Some(*checksum),
                 staged: &mut cast_slice_mut(&mut stripe.staged)[values.clone()],
-                staged_recent: &mut cast_slice_mut(staged_recent)[values],
-                sender: OWNER,
+                staged_recent: &mut staged_recent[values],
+                sender: self.sender,
                 extra_bits: 0,
                 message: result,
             };
@@ -193,8 +201,18 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, zero_rows, steps, dtype, settings } =
-        options()?;
+    let Options {
+        values,
+        threads,
+        columns,
+        children,
+        zero_rows,
+        pruned,
+        owns,
+        steps,
+        dtype,
+        settings,
+    } = options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN.min(values).div_ceil(columns), columns],
@@ -206,6 +224,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut gradient: Vec<f32> = noise.take(spec.value_count()).collect();
     let rows = gradient.chunks_mut(columns);
     rows.filter(|_| random.random_bool(zero_rows)).for_each(|row| row.fill(0.0));
+    gradient.iter_mut().filter(|_| random.random_bool(pruned)).for_each(|value| *value = 0.0);
     let tensors = vec![spec; values.div_ceil(gradient.len())];
     // A bfloat16 is the upper half of a float32.
     let bytes =
@@ -214,7 +233,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(bytes.len())).collect();
     gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(&bytes));
 
-    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children, dtype };
+    let (codec, sender) = (Codec::new(tensors, settings, 0), OWNER + u32::from(!owns));
+    let mut worker = Worker { codec, gradients, children, sender, dtype };
     let blocks = worker.codec.layout().block_count();
     let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();

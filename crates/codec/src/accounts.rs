@@ -1,17 +1,21 @@
-//! Reads and stages a worker's two accounts, a tile at a time, and takes their checksums on the way.
+//! Reads and stages a worker's two accounts, a row at a time, and takes their checksums on the way.
 //!
-//! The residual is float32, in the order of its tensor. `recent` is bfloat16, tile after tile.
+//! The residual is float32, in the order of its tensor. `recent` has a byte a value, tile after tile:
+//! a sign, and the next seven bits of a float16 below 2. So its sizes reach from 2^-17 to 1.875, and
+//! are rounded by about 3%.
 
 use bytemuck::Zeroable;
 
 use crate::checksum::Checksum;
-use crate::dtype::Dtype::{Bfloat16, Float32};
-use crate::dtype::round_to_bfloat16;
-use crate::energy::Squares;
+use crate::dtype::Dtype::{Float16, Float32};
+use crate::energy::Total;
 use crate::layout::Run;
-use crate::memory::{Row, get, read_row, set, stream_row};
-use crate::simd::{Kernel, Vector, inlined, unrolled};
-use crate::tiling::{ACROSS, Tile, Window};
+use crate::memory::{Row, get, only, read_bytes, read_row, set, stream_bytes, stream_row};
+use crate::simd::{Kernel, Line, Vector, inlined, unrolled};
+use crate::tiling::{ACROSS, SIDE, Tile, Window};
+
+/// The bits of a float16's fraction that `recent` lacks.
+const DROPPED_BITS: u32 = 7;
 
 /// The bytes of both, cut to one run. An account with no bytes is all zeros.
 #[derive(Clone, Copy)]
@@ -24,13 +28,27 @@ pub struct Accounts<B> {
 #[derive(Zeroable)]
 pub struct Balances {
     pub residual: Tile,
-    pub recent: Tile,
+    /// As float16.
+    recent: [[Line; 2]; SIDE],
+}
+
+impl Balances {
+    #[inline(always)]
+    pub fn recent<V: Vector>(&self, row: usize) -> Row<V> {
+        let mut values = [V::splat(0.0); ACROSS];
+        Float16.widen::<V, ACROSS>(
+            bytemuck::cast_slice(&self.recent[row]),
+            inlined!(|i: usize, vector| values[i] = vector),
+        );
+        values
+    }
 }
 
 /// What a pass over one tile has found.
 pub struct Reading {
     pub checksum: u64,
     pub residual_energy: f64,
+    /// Only of accounts that were read.
     pub recent_energy: f32,
 }
 
@@ -40,84 +58,116 @@ impl Accounts<&[u8]> {
     #[inline(always)]
     pub fn read<V: Vector>(self, run: &Run, window: Window, to: &mut Balances) -> Reading {
         V::call(inlined!(move || {
-            // One account at a time, so that the totals stay in registers.
-            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
+            let (mut totals, mut squares) = (Totals::<V>::new(), Total::<V>::new());
             for row in 0..window.height {
-                set(
-                    &mut to.residual,
-                    row,
-                    residual.add(read_row(Float32, self.residual, window.row(row))),
-                );
+                let residual = read_row(Float32, self.residual, window.row(row));
+                let bytes: V = read_bytes(self.recent, window.packed().row(row));
+                totals.add(residual, bytes);
+                set(&mut to.residual, row, residual);
+                let halves: [_; 2] = bytemuck::cast(bytes.to_words());
+                unrolled!(|i in 0, 1| {
+                    // The sign has spread to the exponent's top bit too.
+                    let shifted = V::from_signed_bytes(&halves[i]).short_shift_left(DROPPED_BITS);
+                    to.recent[row][i].0 = shifted.and(V::splat_short(!0x4000)).to_array();
+                });
+                squares.add(to.recent(row));
             }
-            for row in 0..if run.is_always_plain { 0 } else { window.height } {
-                let values = read_row(Bfloat16, self.recent, window.packed().row(row));
-                set(&mut to.recent, row, recent.add(values));
-            }
-            finish([residual, recent], run, window, to)
+            Reading { recent_energy: squares.get(), ..totals.finish(run, window, to) }
         }))
     }
 }
 
 impl Accounts<&mut [u8]> {
+    pub fn reborrow(&mut self) -> Accounts<&mut [u8]> {
+        Accounts { residual: self.residual, recent: self.recent }
+    }
+
     /// Makes both zero, whose checksum is zero too.
     #[inline(always)]
     pub fn clear<V: Vector>(&mut self, window: Window) {
-        let zeros = [V::splat(0.0); ACROSS];
         for row in 0..window.height {
-            stream_row(Float32, self.residual, window.row(row), zeros);
-            stream_row(Bfloat16, self.recent, window.packed().row(row), zeros);
+            stream_row(Float32, self.residual, window.row(row), [V::splat(0.0); ACROSS]);
+            stream_bytes(self.recent, window.packed().row(row), V::splat(0.0));
         }
     }
 
-    /// Rounds `from.recent` on the way.
+    /// Stages one row of a tile. The `balances` keep its residual, for [`Totals::finish`].
     #[inline(always)]
-    pub fn write<V: Vector>(&mut self, run: &Run, window: Window, from: &Balances) -> Reading {
+    pub fn write<V: Vector>(
+        &mut self,
+        (window, row): (Window, usize),
+        [residual, recent]: [Row<V>; 2],
+        balances: &mut Balances,
+        totals: &mut Totals<V>,
+    ) {
+        let narrow = inlined!(|halves: V| {
+            let size = halves
+                .and(V::splat_short(0x7fff))
+                .short_add(V::splat_short(1 << (DROPPED_BITS - 1)));
+            let size = size.short_shift_right(DROPPED_BITS).short_min(V::splat_short(0x7f));
+            size.or(halves.short_shift_right(8).and(V::splat_short(0x80)))
+        });
+        let [a, b, c, d] = recent;
+        let bytes = narrow(a.pack_float16(b)).pack_bytes(narrow(c.pack_float16(d)));
+        totals.add(residual, bytes);
+        set(&mut balances.residual, row, residual);
+        stream_row(Float32, self.residual, window.row(row), residual);
+        stream_bytes(self.recent, window.packed().row(row), bytes);
+    }
+
+    /// Stages the `balances`, with `recent` only where `keeps` has a bit for the row.
+    #[inline(always)]
+    pub fn write_all<V: Vector>(
+        &mut self,
+        run: &Run,
+        window: Window,
+        balances: &mut Balances,
+        keeps: &[u64; SIDE],
+    ) -> Reading {
         V::call(inlined!(move || {
-            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
+            let mut totals = Totals::<V>::new();
             for row in 0..window.height {
-                let values = residual.add(get(&from.residual, row));
-                stream_row(Float32, self.residual, window.row(row), values);
+                let recent = only(balances.recent(row), keeps[row]);
+                self.write(
+                    (window, row),
+                    [get(&balances.residual, row), recent],
+                    balances,
+                    &mut totals,
+                );
             }
-            for row in 0..if run.is_always_plain { 0 } else { window.height } {
-                let mut values = get(&from.recent, row);
-                unrolled!(|i| values[i] = round_to_bfloat16::<V>(values[i]));
-                stream_row(Bfloat16, self.recent, window.packed().row(row), recent.add(values));
-            }
-            finish([residual, recent], run, window, from)
+            totals.finish(run, window, balances)
         }))
     }
 }
 
-/// Of one account.
-struct Totals<V>(Checksum<V>, Squares<V>);
+/// Of the rows of a tile so far.
+pub struct Totals<V> {
+    residual: Checksum<V, ACROSS>,
+    recent: Checksum<V, 1>,
+    squares: Total<V>,
+}
 
 impl<V: Vector> Totals<V> {
     #[inline(always)]
-    fn new() -> Self {
-        Self(Checksum::new(), Squares::new())
+    pub fn new() -> Self {
+        Self { residual: Checksum::new(), recent: Checksum::new(), squares: Total::new() }
     }
 
-    /// Returns the row.
     #[inline(always)]
-    fn add(&mut self, row: Row<V>) -> Row<V> {
-        self.0.add(row);
-        self.1.add(row);
-        row
+    fn add(&mut self, residual: Row<V>, recent: V) {
+        self.residual.add(residual);
+        self.recent.add([recent]);
+        self.squares.add(residual);
     }
-}
 
-#[inline(always)]
-fn finish<V: Vector>(
-    [residual, recent]: [Totals<V>; 2],
-    run: &Run,
-    window: Window,
-    balances: &Balances,
-) -> Reading {
-    let number = 2 * run.place_of(&window);
-    Reading {
-        checksum: residual.0.finish(number).wrapping_add(recent.0.finish(number + 1)),
-        residual_energy: residual.1.energy_of(&balances.residual[..ACROSS * window.height]),
-        recent_energy: recent.1.total(),
+    #[inline(always)]
+    pub fn finish(self, run: &Run, window: Window, balances: &Balances) -> Reading {
+        let number = 2 * run.place_of(&window);
+        Reading {
+            checksum: self.residual.finish(number).wrapping_add(self.recent.finish(number + 1)),
+            residual_energy: self.squares.energy_of(&balances.residual[..ACROSS * window.height]),
+            recent_energy: 0.0,
+        }
     }
 }
 

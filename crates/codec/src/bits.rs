@@ -64,6 +64,32 @@ impl Bits {
         value
     }
 
+    #[inline(always)]
+    pub fn push_words<const N: usize>(&mut self, words: &[u64; N]) {
+        let (first, shift) = (self.at / 64, self.at % 64);
+        self.words.resize(first + N + 2, 0);
+        let to = &mut self.words[first..][..N + 1];
+        to[0] |= words[0] << shift;
+        for i in 1..=N {
+            to[i] =
+                words[i - 1] >> 1 >> (63 - shift) | words.get(i).map_or(0, |word| word << shift);
+        }
+        self.at += 64 * N;
+    }
+
+    #[inline(always)]
+    pub fn take_words<const N: usize>(&mut self) -> [u64; N] {
+        let Some(from) = self.words.get(self.at / 64..self.at / 64 + N + 1) else {
+            return std::array::from_fn(|_| self.take(64));
+        };
+        let (shift, mut words) = (self.at % 64, [0; N]);
+        for i in 0..N {
+            words[i] = from[i] >> shift | from[i + 1] << 1 << (63 - shift);
+        }
+        self.at += 64 * N;
+        words
+    }
+
     /// Returns the flag.
     pub fn push_flag(&mut self, flag: bool) -> bool {
         self.push(flag.into(), 1);

@@ -2,28 +2,28 @@
 //!
 //! It detects torn and misplaced writes. It is no defence against an attacker.
 
-use crate::memory::Row;
-use crate::simd::{LANES, Vector, unrolled};
-use crate::tiling::ACROSS;
+use crate::simd::{LANES, Vector};
 
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// One cycle through all 16 bytes, no power of which carries a whole lane onto another.
 const STIR: [u8; 16] = [5, 14, 8, 12, 15, 10, 11, 9, 13, 4, 3, 0, 1, 6, 7, 2];
 
-/// Zero for a tile of zeros.
-pub struct Checksum<V>(Row<V>);
+/// Of rows of `N` vectors. Zero for a tile of zeros.
+pub struct Checksum<V, const N: usize>([V; N]);
 
-impl<V: Vector> Checksum<V> {
+impl<V: Vector, const N: usize> Checksum<V, N> {
     #[inline(always)]
     pub fn new() -> Self {
-        Self([V::splat_bits(0); ACROSS])
+        Self([V::splat_bits(0); N])
     }
 
     /// Takes the tile's next row.
     #[inline(always)]
-    pub fn add(&mut self, row: Row<V>) {
-        unrolled!(|i| self.0[i] = self.0[i].shuffle_bytes(STIR).wrapping_add(row[i]));
+    pub fn add(&mut self, row: [V; N]) {
+        for i in 0..N {
+            self.0[i] = self.0[i].shuffle_bytes(STIR).wrapping_add(row[i]);
+        }
     }
 
     /// `number` must tell the tile from all others.
@@ -32,7 +32,9 @@ impl<V: Vector> Checksum<V> {
         // Adds up the vectors, and halves the lanes twice. The shifts tell the parts apart, and
         // lose nothing.
         let mut lanes = V::splat_bits(0);
-        unrolled!(|i| lanes = lanes.xor(lanes.shift_right(5)).wrapping_add(self.0[i]));
+        for i in 0..N {
+            lanes = lanes.xor(lanes.shift_right(5)).wrapping_add(self.0[i]);
+        }
         for (half, shift) in [(8, 7), (4, 13)] {
             lanes = lanes.xor(lanes.shift_right(shift)).wrapping_add(lanes.exchange(half));
         }

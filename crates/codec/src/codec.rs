@@ -278,7 +278,7 @@ impl Codec {
 
     /// Of accounts that are cut to `values(blocks)`: the wrapping sum of what `encode` returned as it
     /// staged them. It is zero if they are.
-    pub fn checksum_of(&self, blocks: Range<usize>, residual: &[f32], recent: &[u16]) -> u64 {
+    pub fn checksum_of(&self, blocks: Range<usize>, residual: &[f32], recent: &[u8]) -> u64 {
         assert_eq!([residual.len(), recent.len()], [self.layout.values(blocks.clone()).len(); 2]);
         with_standard_floats(|| {
             encode::checksum_of(self.level, &self.layout, blocks, residual, recent)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 
 use crate::dtype::Dtype::Float32;
-use crate::energy::Squares;
+use crate::energy::Total;
 use crate::layout::{Layout, Run};
 use crate::mask::Mask;
 use crate::measure::{Findings, Measure};
@@ -73,10 +73,10 @@ impl Kernel for Tiles<'_, '_> {
                 }
                 continue;
             };
-            codec.unpack::<V>(bytes, work);
+            let sizes = codec.unpack::<V>(bytes, &mut work.shorts);
             let write = inlined!(|row, sums| sink.write::<V>(window.row(row), sums));
-            let sent = codec.expand(bytes, window.height, (work, &mut nothing), write);
-            sketches.note_noise(sent * codec.noise(), codec.spread(bytes));
+            let sent = codec.expand(&sizes, window.height, (&mut work.shorts, &mut nothing), write);
+            sketches.note_noise(sent * codec.noise(), sizes.codes.spread::<V>(codec.mask).into());
             energy += sent;
         }
         energy
@@ -93,7 +93,7 @@ impl Kernel for Floats<'_> {
     fn run<V: Vector>(self) -> f64 {
         let (Self(values, bytes, mut sink, work), mut energy) = (self, 0.0);
         for window in Tiling::PLAIN.windows(values) {
-            let mut squares = Squares::<V>::new();
+            let mut squares = Total::<V>::new();
             for row in 0..window.height {
                 let sums = read_row(Float32, bytes, window.row(row));
                 squares.add(sums);

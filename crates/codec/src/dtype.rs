@@ -87,12 +87,6 @@ fn bfloat16<V: Vector>(values: V) -> V {
     values.wrapping_add(V::splat_bits(0x7fff)).wrapping_add(is_odd).shift_right(16)
 }
 
-/// Each lane's nearest bfloat16, as float32.
-#[inline(always)]
-pub(crate) fn round_to_bfloat16<V: Vector>(values: V) -> V {
-    bfloat16(values).shift_left(16)
-}
-
 #[cfg(test)]
 mod tests {
     use half::{bf16, f16};

@@ -32,12 +32,12 @@ pub struct Encode<'a> {
     /// Cut to `values(blocks)`, as are `recent` and the two staged buffers.
     pub residual: &'a [f32],
     /// The second account. It is zeros at first, and may be made zeros again at any time.
-    pub recent: &'a [u16],
+    pub recent: &'a [u8],
     /// What [`crate::Codec::checksum_of`] must give for the two, if they are to be checked.
     pub checksum: Option<u64>,
     /// The accounts to keep if the step commits. Their stores are fenced.
     pub staged: &'a mut [f32],
-    pub staged_recent: &'a mut [u16],
+    pub staged_recent: &'a mut [u8],
     /// It picks our rotations: [`OWNER`] for the result, and else a number that no other member has.
     pub sender: u32,
     /// How many more bits a value our message has than the result. Zero for the owner.
@@ -167,7 +167,7 @@ impl Encoder<'_> {
                 },
                 staged: Accounts {
                     residual: cast_slice_mut(&mut job.staged[values]),
-                    recent: cast_slice_mut(&mut job.staged_recent[recent]),
+                    recent: &mut job.staged_recent[recent],
                 },
                 scratch,
                 sketcher: (!layout.tensors()[run.tensor].exact).then_some(Sketcher {
@@ -223,7 +223,7 @@ pub fn checksum_of(
     layout: &Layout,
     blocks: Range<usize>,
     residual: &[f32],
-    recent: &[u16],
+    recent: &[u8],
 ) -> u64 {
     let (origin, balances) = (layout.values(blocks.clone()).start, &mut Balances::zeroed());
     let of_run = |run: Run| {
@@ -241,10 +241,10 @@ fn accounts<'a>(
     run: &Run,
     origin: usize,
     residual: &'a [f32],
-    recent: &'a [u16],
+    recent: &'a [u8],
 ) -> Accounts<&'a [u8]> {
     let places = places(run, origin);
-    Accounts { residual: cast_slice(&residual[places.0]), recent: cast_slice(&recent[places.1]) }
+    Accounts { residual: cast_slice(&residual[places.0]), recent: &recent[places.1] }
 }
 
 /// What we and our children say of a tensor. Also decides which children's values count.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use crate::memory::Row;
-use crate::simd::{LANES, Line, Vector, inlined, rarely, unrolled};
+use crate::memory::{Row, get, times};
+use crate::simd::{LANES, Line, Vector, inlined, rarely};
 use crate::tiling::ACROSS;
 
 /// Energies that float32 adds up accurately.
@@ -13,33 +13,42 @@ pub const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
 }
 
-/// A running sum of squares, by column.
+/// A running sum of squares, or of other products.
 #[derive(Clone, Copy)]
-pub struct Squares<V>(pub Row<V>);
+pub struct Total<V>(V);
 
-impl<V: Vector> Squares<V> {
+impl<V: Vector> Total<V> {
     #[inline(always)]
     pub fn new() -> Self {
-        Self([V::splat(0.0); ACROSS])
+        Self(V::splat(0.0))
     }
 
     #[inline(always)]
     pub fn add(&mut self, row: Row<V>) {
-        unrolled!(|i| self.0[i] = row[i].mul_add(row[i], self.0[i]));
+        self.add_products(row, row);
+    }
+
+    #[inline(always)]
+    pub fn add_products(&mut self, row: Row<V>, other: Row<V>) {
+        self.0 = self.0.add(products(row, other));
+    }
+
+    #[inline(always)]
+    pub fn add_times(&mut self, row: Row<V>, weight: f32) {
+        self.0 = products(row, row).mul_add(V::splat(weight), self.0);
     }
 
     /// For values that are known to be of ordinary size.
     #[inline(always)]
-    pub fn total(self) -> f32 {
-        let [a, b, c, d] = self.0;
-        a.add(b).add(c.add(d)).sum()
+    pub fn get(self) -> f32 {
+        self.0.sum()
     }
 
-    /// For values of any size, which are also in `lines`. It is finite if every value is, and zero
-    /// only if every value is.
+    /// For the squares of values of any size, which are also in `lines`. It is finite if every value
+    /// is, and zero only if every value is.
     #[inline(always)]
     pub fn energy_of(self, lines: &[Line]) -> f64 {
-        let energy = f64::from(self.total());
+        let energy = f64::from(self.get());
         if ORDINARY.contains(&energy) {
             return energy;
         }
@@ -48,12 +57,18 @@ impl<V: Vector> Squares<V> {
     }
 }
 
-/// See [`Squares::energy_of`].
+/// Of two rows, added up lane by lane.
+#[inline(always)]
+pub fn products<V: Vector>(a: Row<V>, b: Row<V>) -> V {
+    a[3].mul_add(b[3], a[2].mul_add(b[2], a[1].mul_add(b[1], a[0].mul(b[0]))))
+}
+
+/// See [`Total::energy_of`].
 #[inline(always)]
 pub fn energy<V: Vector>(lines: &[Line]) -> f64 {
-    let mut squares = Squares::<V>::new();
+    let mut squares = Total::<V>::new();
     for row in 0..lines.len() / ACROSS {
-        squares.add(crate::memory::get(lines, row));
+        squares.add(get(lines, row));
     }
     squares.energy_of(lines)
 }
@@ -79,21 +94,35 @@ fn in_float64(lines: &[Line]) -> f64 {
     sums.iter().sum()
 }
 
-/// A factor that may lie outside the range of float32, as two that do not. The second is a power
-/// of two.
+/// A factor that may lie outside the range of float32, as a power of two and the rest. The power is
+/// 1 unless the factor is extreme.
 #[derive(Clone, Copy)]
-pub struct Factor(f32, f32);
+pub struct Factor {
+    power: f32,
+    pub rest: f32,
+}
 
 impl Factor {
     #[inline(always)]
     pub fn new(factor: f64) -> Self {
-        let half = (((factor.to_bits() >> 52) as i64 - 1023) / 2).clamp(-126, 126);
-        Self((factor * power_of_two(-half)) as f32, power_of_two(half) as f32)
+        let exponent = (factor.to_bits() >> 52) as i64 - 1023;
+        let half =
+            if exponent.abs() < 100 || factor == 0.0 { 0 } else { (exponent / 2).clamp(-126, 126) };
+        Self { power: power_of_two(half) as f32, rest: (factor * power_of_two(-half)) as f32 }
+    }
+
+    /// Multiplies by the power of two.
+    #[inline(always)]
+    pub fn shift<V: Vector>(self, row: Row<V>) -> Row<V> {
+        if self.power.to_bits() == 1_f32.to_bits() {
+            return row;
+        }
+        rarely();
+        times(row, self.power)
     }
 
     #[inline(always)]
-    pub fn times<V: Vector>(self, mut row: Row<V>) -> Row<V> {
-        unrolled!(|i| row[i] = row[i].mul(V::splat(self.0)).mul(V::splat(self.1)));
-        row
+    pub fn times<V: Vector>(self, row: Row<V>) -> Row<V> {
+        times(self.shift(row), self.rest)
     }
 }

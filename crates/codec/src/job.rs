@@ -3,17 +3,16 @@
 use bytemuck::Zeroable;
 
 use crate::accounts::{Accounts, Balances, Reading};
-use crate::dtype::Dtype::{Bfloat16, Float32};
-use crate::energy::Squares;
+use crate::energy::Total;
 use crate::layout::Run;
 use crate::measure::Measure;
-use crate::memory::{Ahead, Row, Source, get, read_row, set, times};
+use crate::memory::{Ahead, Row, Source, read_row, set, times};
 use crate::message::Reader;
 use crate::random::Key;
-use crate::simd::{Vector, inlined, unrolled};
+use crate::simd::{Line, Vector, inlined};
 use crate::sketch::Sketches;
 use crate::tile::Work;
-use crate::tiling::{ACROSS, Tile, Window};
+use crate::tiling::{ACROSS, SIDE, Tile, Window};
 
 /// Room for one tile of all that a job handles.
 #[derive(Zeroable)]
@@ -53,26 +52,67 @@ pub struct Outcome {
     pub has_sent: bool,
 }
 
-impl Job<'_, '_> {
-    /// Makes the gradient's tile the input, and gives its energy.
+/// What a pass over a tile's input has found.
+#[derive(Clone, Copy)]
+pub struct Input {
+    pub energy: f64,
+    /// What lies beyond the tile's width counts too.
+    pub may_have_zeros: bool,
+}
+
+/// Such a pass.
+pub struct Survey<V> {
+    squares: Total<V>,
+    least: V,
+}
+
+impl<V: Vector> Survey<V> {
     #[inline(always)]
-    pub fn read_gradient<V: Vector>(&mut self, window: Window) -> f64 {
+    pub fn new() -> Self {
+        Self { squares: Total::new(), least: V::splat(1.0) }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, row: Row<V>) {
+        self.squares.add(row);
+        self.least =
+            self.least.least_size(row[0].least_size(row[1]).least_size(row[2].least_size(row[3])));
+    }
+
+    /// The rows are also in `lines`.
+    #[inline(always)]
+    pub fn finish(self, lines: &[Line]) -> Input {
+        Input {
+            energy: self.squares.energy_of(lines),
+            may_have_zeros: self.least.zero_lanes() != 0,
+        }
+    }
+}
+
+impl Job<'_, '_> {
+    /// Makes the gradient's tile the input.
+    #[inline(always)]
+    pub fn read_gradient<V: Vector>(&mut self, window: Window) -> Input {
         let (Source { dtype, bytes, factor }, input) = (self.gradient, &mut self.scratch.input);
-        let energy = V::call(inlined!(move || {
-            let mut squares = Squares::<V>::new();
+        let found = V::call(inlined!(move || {
+            let mut survey = Survey::<V>::new();
             for row in 0..window.height {
                 let values = times(read_row(dtype, bytes, window.row(row)), factor);
-                squares.add(values);
+                survey.add(values);
                 set(input, row, values);
             }
-            squares.energy_of(&input[..ACROSS * window.height])
+            survey.finish(&input[..ACROSS * window.height])
         }));
-        self.outcome.measure.gradient_energy += energy;
+        self.outcome.measure.gradient_energy += found.energy;
         if let Some(Sketcher { sketches, key, .. }) = &mut self.sketcher {
             let key = key.child(self.run.place_of(&window) as u64);
             sketches.gradient.add_tile::<V>(&self.scratch.input[..ACROSS * window.height], key);
         }
-        energy
+        found
+    }
+
+    pub fn sketches_sent(&self) -> bool {
+        self.sketcher.as_ref().is_some_and(|it| it.is_owner)
     }
 
     /// The input has become what was sent.
@@ -91,41 +131,39 @@ impl Job<'_, '_> {
         reading
     }
 
-    /// Gives the residual's energy.
     #[inline(always)]
-    pub fn stage_accounts<V: Vector>(&mut self, window: Window) -> f64 {
-        let staged = self.staged.write::<V>(self.run, window, &self.scratch.balances);
+    pub fn note_staged(&mut self, staged: &Reading) {
         self.outcome.checksum = self.outcome.checksum.wrapping_add(staged.checksum);
         self.outcome.measure.residual_energy += staged.residual_energy;
-        staged.residual_energy
+    }
+
+    /// Stages the balances, with `recent` only at the places that it `keeps`. All of them wait.
+    #[inline(always)]
+    pub fn stage_waiting<V: Vector>(&mut self, window: Window, keeps: &[u64; SIDE]) {
+        let staged =
+            self.staged.write_all::<V>(self.run, window, &mut self.scratch.balances, keeps);
+        self.note_staged(&staged);
+        self.outcome.measure.waiting_energy += staged.residual_energy;
     }
 
     /// Stages a tile's accounts as they are.
     #[inline(always)]
     pub fn wait<V: Vector>(&mut self, window: Window) {
         self.read_accounts::<V>(window);
-        self.outcome.measure.waiting_energy += self.stage_accounts::<V>(window);
+        self.stage_waiting::<V>(window, &[u64::MAX; SIDE]);
     }
 
     /// What the `next` tile will read, if there is one.
     #[inline(always)]
-    pub fn ahead(&self, window: Window, next: Option<Window>) -> Ahead<3> {
+    pub fn ahead(&self, window: Window, next: Option<Window>) -> Ahead {
         let (rows, next) = next.map_or((0, window), |next| (next.height, next));
-        let gradient = (self.gradient.dtype, self.gradient.bytes, next);
+        let gradient = (self.gradient.dtype.size(), self.gradient.bytes, next);
         let Accounts { residual, recent } = self.accounts;
-        Ahead::new([gradient, (Float32, residual, next), (Bfloat16, recent, next.packed())], rows)
+        Ahead::new([gradient, (size_of::<f32>(), residual, next), (1, recent, next.packed())], rows)
     }
 
     /// `None` if any value was not finite. All such values end up in the residual.
     pub fn finish(self) -> Option<Outcome> {
         self.outcome.measure.residual_energy.is_finite().then_some(self.outcome)
     }
-}
-
-/// Adds `values` to a row of `tile`.
-#[inline(always)]
-pub fn add_to<V: Vector>(tile: &mut Tile, row: usize, values: Row<V>) {
-    let mut sums = get::<V>(tile, row);
-    unrolled!(|i| sums[i] = sums[i].add(values[i]));
-    set(tile, row, sums);
 }

@@ -50,6 +50,7 @@ mod mask_code;
 mod measure;
 mod memory;
 mod message;
+mod packing;
 mod plain;
 mod random;
 mod rotation;

@@ -3,13 +3,28 @@
 //! Only live values are rotated and sent, and the others decode to zero. So a tile at a tensor's
 //! edge, one with idle rows and a pruned one are all the same case, and none is padded.
 
-use crate::bits::{ones, places};
+use bytemuck::Zeroable;
+
+use crate::bits::ones;
 use crate::memory::Row;
-use crate::simd::{LANES, Vector, inlined, unrolled};
-use crate::tiling::{ACROSS, SIDE, Tile, Window};
+use crate::simd::{LANES, Line, SHORTS, Vector, unrolled};
+use crate::tiling::{ACROSS, SIDE, Window};
 
 /// For each row, a bit for each live value.
 pub type Rows = [u64; SIDE];
+
+const MOST_VECTORS: usize = SIDE * SIDE / SHORTS;
+
+/// A tile's live values, one after another, as shorts. There is room to spare for a row.
+#[derive(Zeroable)]
+pub struct Gathered([Line; MOST_VECTORS + 3]);
+
+impl Gathered {
+    #[inline(always)]
+    pub fn lines(&mut self) -> &mut [Line; MOST_VECTORS] {
+        self.0.first_chunk_mut().expect("all but the spare")
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Mask {
@@ -18,7 +33,7 @@ pub struct Mask {
     pub live_rows: u64,
     pub live_columns: u64,
     pub count: usize,
-    /// The live values come first in a [`Tile`], so they need not be gathered.
+    /// The live values come first in their tile, so they need not be gathered.
     pub is_prefix: bool,
 }
 
@@ -26,14 +41,17 @@ impl Mask {
     pub const EMPTY: Self =
         Self { rows: [0; SIDE], live_rows: 0, live_columns: 0, count: 0, is_prefix: true };
 
+    #[inline(always)]
     pub fn new(rows: Rows) -> Self {
         let mut mask = Self { rows, ..Self::EMPTY };
-        for (index, row) in rows.into_iter().enumerate().filter(|&(_, row)| row != 0) {
-            mask.is_prefix &= mask.count == index * SIDE && row & row.wrapping_add(1) == 0;
-            mask.live_rows |= 1 << index;
-            mask.live_columns |= row;
-            mask.count += row.count_ones() as usize;
+        for index in 0..SIDE {
+            mask.live_rows |= u64::from(rows[index] != 0) << index;
+            mask.live_columns |= rows[index];
+            mask.count += rows[index].count_ones() as usize;
         }
+        let last = mask.height().max(1) - 1;
+        mask.is_prefix = rows[..last].iter().all(|&row| row == u64::MAX)
+            && rows[last] & rows[last].wrapping_add(1) == 0;
         mask
     }
 
@@ -53,10 +71,10 @@ impl Mask {
         SIDE - self.live_rows.leading_zeros() as usize
     }
 
-    /// That the live values fill.
+    /// Of shorts, that the live values fill.
     #[inline(always)]
     pub fn vectors(&self) -> usize {
-        self.count.div_ceil(LANES)
+        self.count.div_ceil(SHORTS)
     }
 
     /// Whether a live row and a live column may cross at a zero.
@@ -65,37 +83,55 @@ impl Mask {
         self.count != (self.live_rows.count_ones() * self.live_columns.count_ones()) as usize
     }
 
-    /// Puts the live values one after another, and fills their last vector with zeros.
+    /// Rounds the live values of the `rows` to shorts, and fills their last vector with zeros.
     #[inline(always)]
-    pub fn gather<V: Vector>(&self, tile: &Tile, gathered: &mut Tile) {
-        V::call(inlined!(|| {
-            let (to, mut at) = (bytemuck::cast_slice_mut::<_, f32>(gathered), 0);
-            for row in places(self.live_rows) {
-                unrolled!(|i| {
-                    let lanes = (self.rows[row] >> (LANES * i)) as u16;
-                    let room = to[at..].first_chunk_mut().expect("no value moves up");
-                    *room = V::load(&tile[ACROSS * row + i].0).compress(lanes).to_array();
-                    at += lanes.count_ones() as usize;
-                });
+    pub fn gather<V: Vector>(&self, mut rows: impl FnMut(usize) -> Row<V>, to: &mut Gathered) {
+        if self.is_prefix {
+            for row in 0..self.height() {
+                let [a, b, c, d] = rows(row);
+                to.0[2 * row].0 = a.round_to_shorts(b).to_array();
+                to.0[2 * row + 1].0 = c.round_to_shorts(d).to_array();
             }
-            to[at..at.next_multiple_of(LANES)].fill(0.0);
-        }));
+            return;
+        }
+        let (to, mut at) = (bytemuck::cast_slice_mut::<_, i16>(&mut to.0), 0);
+        for row in 0..self.height() {
+            let (mut values, live) = (rows(row), self.rows[row]);
+            if live & live.wrapping_add(1) != 0 {
+                unrolled!(|i| values[i] = values[i].compress((live >> (LANES * i)) as u16));
+            }
+            let room: &mut [i16; SIDE + LANES] =
+                to[at..].first_chunk_mut().expect("no value moves up");
+            unrolled!(|pair in 0, 1| {
+                let shorts = values[2 * pair].round_to_shorts(values[2 * pair + 1]).to_words();
+                let halves: [[i16; LANES]; 2] = bytemuck::cast(shorts);
+                unrolled!(|half in 0, 1| {
+                    let before = (live & ones(LANES * (2 * pair + half))).count_ones() as usize;
+                    room[before..][..LANES].copy_from_slice(&halves[half]);
+                });
+            });
+            at += live.count_ones() as usize;
+        }
+        to[at..][..SHORTS].fill(0);
     }
 
-    /// Undoes [`Mask::gather`], but leaves the rows that are not live as they are.
+    /// Undoes [`Mask::gather`] for each `row` in turn, starting `at` zero. Places that are not live
+    /// get any finite values.
     #[inline(always)]
-    pub fn scatter<V: Vector>(&self, gathered: &Tile, tile: &mut Tile) {
-        V::call(inlined!(|| {
-            let (from, mut at) = (bytemuck::cast_slice::<_, f32>(gathered), 0);
-            for row in places(self.live_rows) {
-                unrolled!(|i| {
-                    let lanes = (self.rows[row] >> (LANES * i)) as u16;
-                    let next = V::load(from[at..].first_chunk().expect("no value moves down"));
-                    tile[ACROSS * row + i].0 = next.expand(lanes).to_array();
-                    at += lanes.count_ones() as usize;
-                });
-            }
-        }));
+    pub fn scatter<V: Vector>(&self, row: usize, from: &Gathered, at: &mut usize) -> Row<V> {
+        let (mut values, live) = ([V::splat(0.0); ACROSS], self.rows[row]);
+        let from = &bytemuck::cast_slice::<_, i16>(&from.0)[*at..][..SIDE + LANES];
+        *at += live.count_ones() as usize;
+        if live & live.wrapping_add(1) == 0 {
+            unrolled!(|i| values[i] = V::from_shorts(&from.as_chunks().0[i]));
+        } else {
+            unrolled!(|i| {
+                let next = from[(live & ones(LANES * i)).count_ones() as usize..].first_chunk();
+                values[i] = V::from_shorts(next.expect("room for a row"))
+                    .expand((live >> (LANES * i)) as u16);
+            });
+        }
+        values
     }
 }
 

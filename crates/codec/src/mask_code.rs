@@ -1,7 +1,8 @@
 //! Writes the masks of a tensor's tiles in few bits, and reads them again.
 //!
 //! A tile with no zeros takes one bit, which is 0. An empty one takes two, and one like the last
-//! three. Any other lists its live rows and columns, and then the rows that have further zeros.
+//! three. Any other lists its live rows and columns, and then the rows that have further zeros:
+//! each in its shortest form, or all with a bit for each value.
 
 use crate::bits::{Bits, places};
 use crate::mask::Mask;
@@ -19,6 +20,7 @@ impl MaskCode {
     pub const NEW: Self = Self(Mask::EMPTY);
 
     /// `full` is the tile's mask if it has no zeros.
+    #[inline(always)]
     pub fn write(&mut self, mask: &Mask, full: &Mask, bits: &mut Bits) {
         if !bits.push_flag(mask.count != full.count)
             || bits.push_flag(mask.count == 0)
@@ -38,6 +40,16 @@ impl MaskCode {
         if !bits.push_flag(places(mask.live_rows).any(|row| mask.rows[row] != crossing(row))) {
             return;
         }
+        let cost = |row: usize| {
+            row_len(mask.rows[row], crossing(row)) as isize - reach(crossing(row)) as isize
+        };
+        if bits.push_flag(places(mask.live_rows).map(cost).sum::<isize>() >= 0) {
+            if mask.live_rows == u64::MAX && reach(crossing(SIDE - 1)) == SIDE {
+                return bits.push_words(&mask.rows);
+            }
+            return places(mask.live_rows)
+                .for_each(|row| bits.push(mask.rows[row], reach(crossing(row))));
+        }
         for row in places(mask.live_rows) {
             if bits.push_flag(mask.rows[row] != crossing(row)) {
                 write_row(mask.rows[row], crossing(row), bits);
@@ -46,6 +58,7 @@ impl MaskCode {
     }
 
     /// Any bits give a mask that lies within `full`.
+    #[inline(always)]
     pub fn read<'a>(&'a mut self, full: &'a Mask, bits: &mut Bits) -> &'a Mask {
         if !bits.take_flag() {
             return full;
@@ -60,14 +73,33 @@ impl MaskCode {
         let [live_rows, live_columns] = [full.live_rows, full.live_columns]
             .map(|all| if bits.take_flag() { bits.take(all.count_ones() as usize) } else { all });
         let (mut rows, is_scattered) = ([0; SIDE], bits.take_flag());
-        for row in places(live_rows) {
-            rows[row] = live_columns & full.rows[row];
-            if is_scattered && bits.take_flag() {
-                rows[row] &= read_row(rows[row], bits);
+        let is_plain = is_scattered && bits.take_flag();
+        if is_plain && live_rows == u64::MAX && reach(live_columns & full.rows[SIDE - 1]) == SIDE {
+            rows = bits.take_words().map(|row| row & live_columns);
+        } else {
+            for row in places(live_rows) {
+                rows[row] = live_columns & full.rows[row];
+                if is_plain {
+                    rows[row] &= bits.take(reach(rows[row]));
+                } else if is_scattered && bits.take_flag() {
+                    rows[row] &= read_row(rows[row], bits);
+                }
             }
         }
         self.0 = Mask::new(rows);
         &self.0
+    }
+}
+
+/// The bits that a row takes by itself, with its flags.
+#[inline(always)]
+fn row_len(live: u64, all: u64) -> usize {
+    let count =
+        (all ^ live).count_ones().min(live.count_ones()).min((live ^ live << 1).count_ones());
+    if live == all {
+        1
+    } else {
+        2 + reach(all).min(KIND_BITS + COUNT_BITS + PLACE_BITS * count as usize)
     }
 }
 
@@ -77,8 +109,11 @@ fn write_row(live: u64, all: u64, bits: &mut Bits) {
     let (list, kind) = lists.min_by_key(|(list, _)| list.count_ones()).expect("there are three");
     let count = list.count_ones() as usize;
     if bits.push_flag(KIND_BITS + COUNT_BITS + PLACE_BITS * count < reach(all)) {
-        bits.push(kind | (count as u64) << KIND_BITS, KIND_BITS + COUNT_BITS);
-        places(list).for_each(|place| bits.push(place as u64, PLACE_BITS));
+        let (mut code, mut len) = (kind | (count as u64) << KIND_BITS, KIND_BITS + COUNT_BITS);
+        for place in places(list) {
+            (code, len) = (code | (place as u64) << len, len + PLACE_BITS);
+        }
+        bits.push(code, len);
     } else {
         bits.push(live, reach(all));
     }

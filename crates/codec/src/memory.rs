@@ -79,6 +79,25 @@ pub fn times<V: Vector>(mut row: Row<V>, factor: f32) -> Row<V> {
     row
 }
 
+#[inline(always)]
+pub fn sum<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = a[i].add(b[i]));
+    a
+}
+
+#[inline(always)]
+pub fn product<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = a[i].mul(b[i]));
+    a
+}
+
+/// `a + factor * b`
+#[inline(always)]
+pub fn plus<V: Vector>(mut a: Row<V>, factor: f32, b: Row<V>) -> Row<V> {
+    unrolled!(|i| a[i] = b[i].mul_add(V::splat(factor), a[i]));
+    a
+}
+
 /// Makes zero each value whose bit in `live` is not set.
 #[inline(always)]
 pub fn only<V: Vector>(mut row: Row<V>, live: u64) -> Row<V> {
@@ -134,10 +153,11 @@ pub fn write_row<V: Vector>(dtype: Dtype, bytes: &mut [u8], values: Range<usize>
         let keep = inlined!(|i: usize, packed: V| words[i] = packed.to_words());
         return dtype.narrow::<V, ACROSS>(inlined!(|i| row[i]), keep);
     }
-    let mut words: [Words; ACROSS] = [[0; _]; ACROSS];
-    let keep = inlined!(|i: usize, packed: V| words[i] = packed.to_words());
+    let keep = inlined!(|i: usize, packed: V| {
+        let part = (i * size_of::<V>()).min(to.len())..((i + 1) * size_of::<V>()).min(to.len());
+        packed.to_first_bytes(&mut to[part]);
+    });
     dtype.narrow::<V, ACROSS>(inlined!(|i| row[i]), keep);
-    to.copy_from_slice(&words.as_flattened()[..to.len()]);
 }
 
 /// As [`write_row`], past the cache if that can be done. Does nothing if there are no `bytes`.
@@ -156,26 +176,53 @@ pub fn stream_row<V: Vector>(dtype: Dtype, bytes: &mut [u8], values: Range<usize
     }
 }
 
-/// Asks for the next tile of `N` buffers, a row at a time. A core tracks few misses at once, so
-/// these requests are spread through the arithmetic on the tile before.
-pub struct Ahead<const N: usize> {
+/// As [`read_row`], for values of one byte.
+#[inline(always)]
+pub fn read_bytes<V: Vector>(bytes: &[u8], values: Range<usize>) -> V {
+    match bytes.get(values) {
+        Some(row) if row.len() == SIDE => V::from_words(row.try_into().expect("a whole row")),
+        Some(row) => V::from_first_bytes(row),
+        None => V::splat_bits(0),
+    }
+}
+
+/// As [`stream_row`], for values of one byte.
+#[inline(always)]
+pub fn stream_bytes<V: Vector>(bytes: &mut [u8], values: Range<usize>, row: V) {
+    let Some(to) = bytes.get_mut(values) else { return };
+    match bytemuck::try_from_bytes_mut::<Line>(to) {
+        Ok(line) => row.stream(line),
+        Err(_) => row.to_first_bytes(to),
+    }
+}
+
+/// Asks for the next tile of a gradient and its accounts, a row at a time. A core tracks few misses
+/// at once, so these requests are spread through the arithmetic on the tile before.
+pub struct Ahead {
     /// For each buffer the next row's address, and the bytes of a stride and of a quarter of a row.
-    buffers: [(*const u8, usize, usize); N],
+    buffers: [(*const u8, usize, usize); 3],
     rows_left: usize,
 }
 
-impl Ahead<0> {
-    pub const NOTHING: Self = Self { buffers: [], rows_left: 0 };
-}
+impl Ahead {
+    pub const NOTHING: Self = Self { buffers: [(std::ptr::null(), 0, 0); _], rows_left: 0 };
 
-impl<const N: usize> Ahead<N> {
+    /// Each buffer comes with the size of its values, which for the last is 1.
     #[inline(always)]
-    pub fn new(buffers: [(Dtype, &[u8], Window); N], rows: usize) -> Self {
-        let buffers = buffers.map(|(dtype, bytes, Window { start, stride, width, .. })| {
-            let size = if bytes.is_empty() { 0 } else { dtype.size() };
+    pub fn new(buffers: [(usize, &[u8], Window); 3], rows: usize) -> Self {
+        let buffers = buffers.map(|(size, bytes, Window { start, stride, width, .. })| {
+            let size = if bytes.is_empty() { 0 } else { size };
             (bytes.as_ptr().wrapping_add(start * size), stride * size, width * size / 4)
         });
         Self { buffers, rows_left: rows }
+    }
+
+    /// For a pass that comes to this `row`, and so is to fetch a quarter of a tile.
+    #[inline(always)]
+    pub fn fetch_at(&mut self, row: usize) {
+        if row.is_multiple_of(4) {
+            self.fetch_row();
+        }
     }
 
     #[inline(always)]
@@ -184,13 +231,14 @@ impl<const N: usize> Ahead<N> {
             return;
         }
         self.rows_left -= 1;
-        for (row, stride, quarter_len) in &mut self.buffers {
+        unrolled!(|buffer in 0, 1, 2| {
+            let (row, stride, quarter_len) = &mut self.buffers[buffer];
             // A row that starts within a line has that from the tile before.
-            unrolled!(|quarter| prefetch(
-                row.wrapping_add((quarter + 1) * *quarter_len).wrapping_sub(1)
-            ));
+            for quarters in if buffer == 2 { 4 } else { 1 }..5 {
+                prefetch(row.wrapping_add(quarters * *quarter_len).wrapping_sub(1));
+            }
             *row = row.wrapping_add(*stride);
-        }
+        });
     }
 }
 

@@ -104,6 +104,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Room for the run's next tile, unless its `mask` is empty. It would be `full` without zeros.
+    #[inline(always)]
     pub fn tile<'b>(
         &mut self,
         (run, window): (&Run, &Window),
@@ -190,6 +191,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The run's next tile, unless that is all zeros.
+    #[inline(always)]
     pub fn tile<'b>(
         &'b mut self,
         (run, window): (&Run, &Window),

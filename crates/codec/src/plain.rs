@@ -4,11 +4,11 @@
 use crate::accounts::Balances;
 use crate::dtype::Dtype::Float32;
 use crate::energy::energy;
-use crate::job::{Job, Outcome, Scratch, add_to};
+use crate::job::{Job, Outcome, Scratch};
 use crate::mask;
-use crate::memory::{get, only, read_row, set, write_row};
+use crate::memory::{Row, get, only, read_row, set, sum, write_row};
 use crate::simd::{Kernel, Vector};
-use crate::tiling::{ACROSS, Tile};
+use crate::tiling::{ACROSS, SIDE, Tile};
 
 /// Which values a hop sends. The accounts of the others wait.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +30,7 @@ impl Kernel for Plain<'_, '_> {
         let mut later = job.run.windows().skip(job.run.tiling.tiles_ahead());
         for window in job.run.windows() {
             let (lines, mut ahead) = (..ACROSS * window.height, job.ahead(window, later.next()));
-            let mut input_energy = job.read_gradient::<V>(window);
+            let mut input_energy = job.read_gradient::<V>(window).energy;
             let owed = job.read_accounts::<V>(window).residual_energy;
             let Scratch { input, balances, work } = &mut *job.scratch;
             for child in job.children.iter().filter(|child| child.counts) {
@@ -41,9 +41,10 @@ impl Kernel for Plain<'_, '_> {
             if !job.children.is_empty() {
                 input_energy = energy::<V>(&input[lines]);
             }
-            if sends == Sends::Live {
-                set_aside::<V>(input, balances, &mut work.tile, window.height);
-            }
+            let waits = match sends {
+                Sends::All => None,
+                Sends::Live => Some(set_aside::<V>(input, balances, &mut work.tile, window.height)),
+            };
             let paid = if sends == Sends::All { &balances.residual } else { &work.tile };
             for row in 0..window.height {
                 add_to::<V>(input, row, get(paid, row));
@@ -59,11 +60,9 @@ impl Kernel for Plain<'_, '_> {
                 return None;
             }
             job.sketch_sent::<V>(window);
-            match sends {
-                Sends::All => job.staged.clear::<V>(window),
-                Sends::Live => {
-                    job.outcome.measure.waiting_energy += job.stage_accounts::<V>(window)
-                }
+            match &waits {
+                None => job.staged.clear::<V>(window),
+                Some(waits) => job.stage_waiting::<V>(window, waits),
             }
             job.outcome.has_sent |= sent_energy > 0.0;
             job.outcome.measure.input_energy += input_energy;
@@ -74,17 +73,29 @@ impl Kernel for Plain<'_, '_> {
     }
 }
 
-/// Where the `input` is live, moves the residual to what is `paid`, and empties `recent`.
+/// Where the `input` is live, moves the residual to what is `paid`. Gives the other places.
 #[inline(always)]
-fn set_aside<V: Vector>(input: &Tile, balances: &mut Balances, paid: &mut Tile, height: usize) {
+fn set_aside<V: Vector>(
+    input: &Tile,
+    balances: &mut Balances,
+    paid: &mut Tile,
+    height: usize,
+) -> [u64; SIDE] {
+    let mut waits = [0; SIDE];
     for row in 0..height {
-        let live = mask::live::<V>(get(input, row));
-        set(paid, row, only(get::<V>(&balances.residual, row), live));
-        for account in [&mut balances.residual, &mut balances.recent] {
-            let kept = only(get::<V>(account, row), !live);
-            set(account, row, kept);
-        }
+        let (live, residual) =
+            (mask::live::<V>(get(input, row)), get::<V>(&balances.residual, row));
+        set(paid, row, only(residual, live));
+        set(&mut balances.residual, row, only(residual, !live));
+        waits[row] = !live;
     }
+    waits
+}
+
+#[inline(always)]
+fn add_to<V: Vector>(tile: &mut Tile, row: usize, values: Row<V>) {
+    let sums = sum(get(tile, row), values);
+    set(tile, row, sums);
 }
 
 /// Stages the accounts unchanged, for a tensor that nobody has added.

@@ -20,23 +20,3 @@ impl Key {
         Self(self.draw(position))
     }
 }
-
-/// A draw picks one of so many places in [`SIGNS`].
-const PLACES: usize = 1024;
-const MOST_SIGNS: usize = 4096;
-static SIGNS: [f32; PLACES + MOST_SIGNS] = {
-    let (mut signs, mut i) = ([1.0; _], 0);
-    while i < signs.len() {
-        if Key(1).draw(i as u64) & 1 == 1 {
-            signs[i] = -1.0;
-        }
-        i += 1;
-    }
-    signs
-};
-
-/// So many vectors of 1 and -1.
-#[inline(always)]
-pub fn signs(draw: u64, vectors: usize) -> &'static [[f32; 16]] {
-    &SIGNS[draw as usize % PLACES..].as_chunks().0[..vectors]
-}

@@ -1,176 +1,199 @@
-//! A random rotation of up to 256 vectors. It makes any values look Gaussian, so that one fixed
-//! grid suits them all, and its inverse spreads the grid's noise evenly over them.
+//! A random rotation of up to 128 vectors of 32 shorts. It makes any values look Gaussian, so that
+//! one fixed grid suits them all, and its inverse spreads the grid's noise evenly over them.
 //!
-//! It has three passes. Each takes the vectors in *groups* of 16, gives them random signs, and
-//! applies a 256-point Hadamard matrix. The first and last passes group neighbours, and the middle
-//! one takes a vector from each of those groups. If the count is no multiple of 16, a pass ends with
-//! groups that overlap its others, so that nothing is padded.
+//! It has two passes over *groups* of 16 vectors: first of neighbours, and then of vectors from all
+//! over. A group gets random signs, a Hadamard transform down each lane, a *deal* that moves each
+//! vector's lanes in another way, and signs and a transform again. If the count is no multiple of
+//! 16, groups overlap, so that nothing is padded.
 //!
-//! Adding two vectors is cheap and mixing lanes is not. So the outer passes make their matrix of a
-//! transform down each lane, a *deal* that gives one of each lane's values to every lane, and
-//! another transform. The middle pass does mix lanes: a deal would leave a lone value's energy
-//! uneven between the groups of the last pass.
-
-use std::f32::consts::FRAC_1_SQRT_2;
+//! The signs are quarters, so each transform keeps the norm, and no value can pass that. The
+//! inverse has its signs last, and so works on values of a quarter the size.
 
 use crate::memory::Ahead;
 use crate::random::Key;
-use crate::simd::{LANES, Line, Vector, inlined, unrolled};
-use crate::tiling::Tile;
+use crate::simd::{Line, SHORTS, Vector, inlined, unrolled};
+
+/// The most vectors.
+pub const MOST: usize = 128;
+/// What the rotation's input should have. The rest of a short's range is room for rounding.
+pub const NORM: f32 = 32_000.0;
 
 const GROUP: usize = 16;
-/// Fewer vectors than a group are turned in pairs, in so many rounds.
-const SHORT_ROUNDS: usize = 4;
-/// The cosine and sine of those turns.
-const TURN: [f32; 2] = [0.8, 0.6];
-/// Each stage of [`mix_lanes`] maps `(a, b)` to `(w a + b, a - w b)`. If every `w` were 1, results
-/// would lie on a lattice: a lone value would be quantized with a bias, and some sums be zero by chance.
-const LANE_WEIGHTS: [f32; 4] = [1.0, 0.8, 1.0, 1.199_593_4];
+/// A draw picks one of so many places in a table.
+const PLACES: usize = 32;
 
-/// A key picks one of so many places in [`SIGNS`].
-const PLACES: usize = 1024;
-/// Random signs, times the 1/16 that keeps a group's energy.
-static SIGNS: [f32; PLACES + GROUP * LANES] = {
-    let (mut signs, mut i) = ([0.0625; _], 0);
-    while i < signs.len() {
-        if Key(0).draw(i as u64) & 1 == 1 {
-            signs[i] = -0.0625;
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Factors([i16; SHORTS]);
+
+/// In units of 2^-15. Exact quarters would give ties, which all round up, and so a bias.
+static QUARTERS: [Factors; PLACES + GROUP] = {
+    let (mut table, mut i) = ([Factors([0; _]); _], 0);
+    while i < table.len() * SHORTS {
+        table[i / SHORTS].0[i % SHORTS] =
+            [8191, 8193, -8191, -8193][Key(2).draw(i as u64) as usize % 4];
+        i += 1;
+    }
+    table
+};
+
+/// The cosines and sines of random angles, over the root of 8. The second pass begins with these in
+/// place of signs and a stage. With signs alone, a lone value would be rotated onto a lattice, and
+/// be quantized with a bias.
+static TURNS: [[Factors; 2]; PLACES + GROUP / 2] = {
+    let (mut table, mut i) = ([[Factors([0; _]); 2]; _], 0);
+    while i < table.len() * SHORTS {
+        let draw = Key(3).draw(i as u64) as i64;
+        // The tangent of half the angle, in 1,024ths.
+        let (one, tangent) = (1024, draw & 1023);
+        let (sides, whole) =
+            ([one * one - tangent * tangent, 2 * one * tangent], one * one + tangent * tangent);
+        let mut side = 0;
+        while side < 2 {
+            let size = ((11_585 * sides[side] + whole / 2) / whole) as i16;
+            table[i / SHORTS][side].0[i % SHORTS] =
+                if draw >> (10 + side) & 1 == 1 { -size } else { size };
+            side += 1;
         }
         i += 1;
     }
-    signs
+    table
 };
 
 /// Rotates the first `len` vectors, or undoes that. Meanwhile it fetches what lies `ahead`.
 #[inline(always)]
-pub fn rotate<V: Vector, const UNDOES: bool, const N: usize>(
-    tile: &mut Tile,
+pub fn rotate<V: Vector, const UNDOES: bool>(
+    lines: &mut [Line; MOST],
     len: usize,
     key: Key,
-    ahead: &mut Ahead<N>,
+    ahead: &mut Ahead,
 ) {
     if len < GROUP {
-        return V::call(inlined!(move || rotate_short::<V, UNDOES>(&mut tile[..len], key)));
+        return V::call(inlined!(move || rotate_short::<V, UNDOES>(&mut lines[..len], key)));
     }
-    for pass in 0..3 {
-        let pass = in_order::<UNDOES>(pass, 3);
-        let (lines, key, ahead) = (&mut tile[..len], key.child(pass as u64), &mut *ahead);
-        match (pass, len / GROUP) {
-            (0 | 2, _) => V::call(inlined!(move || outer_pass::<V, UNDOES, N>(lines, key, ahead))),
+    // Groups that overlap much leave a lone value's energy uneven, which a third pass mends.
+    let passes = if (1..=GROUP / 2).contains(&(len % GROUP)) { 3 } else { 2 };
+    for pass in 0..passes {
+        let pass = in_order::<UNDOES>(pass, passes);
+        let (lines, key, ahead) = (&mut *lines, key.child(pass as u64), &mut *ahead);
+        match (pass, len) {
+            (0 | 2, _) => V::call(inlined!(move || near_pass::<V, UNDOES>(lines, len, key, ahead))),
             // A full tile has a copy of its own, whose addresses are constants.
-            (_, GROUP) => {
-                V::call(inlined!(move || middle_pass::<V, UNDOES, N>(lines, GROUP, key, ahead)))
-            }
-            (_, stride) => {
-                V::call(inlined!(move || middle_pass::<V, UNDOES, N>(lines, stride, key, ahead)))
-            }
+            (_, MOST) => V::call(inlined!(move || far_pass::<V, UNDOES>(lines, MOST, key, ahead))),
+            _ => V::call(inlined!(move || far_pass::<V, UNDOES>(lines, len, key, ahead))),
         }
     }
 }
 
 #[inline(always)]
-fn outer_pass<V: Vector, const UNDOES: bool, const N: usize>(
-    lines: &mut [Line],
+fn near_pass<V: Vector, const UNDOES: bool>(
+    lines: &mut [Line; MOST],
+    len: usize,
     key: Key,
-    ahead: &mut Ahead<N>,
+    ahead: &mut Ahead,
 ) {
-    let groups = lines.len().div_ceil(GROUP);
+    let groups = len.div_ceil(GROUP);
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
-        let first = (group * GROUP).min(lines.len() - GROUP);
-        transform::<V, UNDOES, true>(&mut lines[first..], 1, signs(key, group));
+        let lines = &mut lines[(group * GROUP).min(len - GROUP)..][..GROUP];
+        transform::<V, UNDOES, false>(lines, inlined!(|k| k), key.draw(group as u64));
         ahead.fetch_row();
     }
 }
 
-/// The `stride` is the number of whole groups.
 #[inline(always)]
-fn middle_pass<V: Vector, const UNDOES: bool, const N: usize>(
-    lines: &mut [Line],
-    stride: usize,
+fn far_pass<V: Vector, const UNDOES: bool>(
+    lines: &mut [Line; MOST],
+    len: usize,
     key: Key,
-    ahead: &mut Ahead<N>,
+    ahead: &mut Ahead,
 ) {
-    let rest = lines.len() - stride * GROUP;
-    if rest > 0 && !UNDOES {
-        mirror::<V>(lines);
-    }
-    let groups = stride + rest.min(stride);
+    let groups = len.div_ceil(GROUP).min(MOST / GROUP);
+    // In 65,536ths of a vector. If it is less than one, evenly spaced vectors are in two groups.
+    let pace = (len << 16).div_ceil(groups * GROUP);
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
-        let first = if group < stride { group } else { group + rest - rest.min(stride) };
-        transform::<V, UNDOES, false>(&mut lines[first..], stride, signs(key, group));
+        let place = inlined!(|k: usize| (((group + k * groups) * pace) >> 16) % MOST);
+        transform::<V, UNDOES, true>(lines, place, key.draw(group as u64));
         ahead.fetch_row();
     }
-    if rest > 0 && UNDOES {
-        mirror::<V>(lines);
-    }
 }
 
-/// Evens out the two ends, which groups that overlap hardly join. It is its own inverse.
-#[inline(always)]
-fn mirror<V: Vector>(lines: &mut [Line]) {
-    for first in 0..lines.len() / 2 {
-        turn::<V>(lines, [first, lines.len() - 1 - first], [FRAC_1_SQRT_2; 2]);
-    }
-}
-
-/// Mixes two vectors. It is its own inverse.
-#[inline(always)]
-fn turn<V: Vector>(lines: &mut [Line], [first, second]: [usize; 2], [cosine, sine]: [f32; 2]) {
-    let (a, b) = (V::load(&lines[first].0), V::load(&lines[second].0));
-    let (cosine, sine) = (V::splat(cosine), V::splat(sine));
-    lines[first].0 = a.mul_add(cosine, b.mul(sine)).to_array();
-    lines[second].0 = a.mul_sub(sine, b.mul(cosine)).to_array();
-}
-
-/// Gives one group its signs and its matrix, which either `DEALS` or mixes lanes.
+/// Rotates one group, whose vectors lie at these places.
 ///
 /// A transform down 16 vectors is one within each four of them, and one across those fours. Four
 /// vectors fit in the registers of AVX2, and a group does not.
 #[inline(always)]
-fn transform<V: Vector, const UNDOES: bool, const DEALS: bool>(
+fn transform<V: Vector, const UNDOES: bool, const IS_FAR: bool>(
     lines: &mut [Line],
-    stride: usize,
-    signs: &[[f32; LANES]],
+    place: impl Fn(usize) -> usize,
+    draw: u64,
 ) {
-    let (lines, mut fours) = (&mut lines[..=(GROUP - 1) * stride], [[V::splat(0.0); 4]; 4]);
+    let [outer, inner] = [draw as usize % PLACES, (draw >> 8) as usize % PLACES];
+    let (turns, outer, inner) =
+        (&TURNS[outer..][..GROUP / 2], &QUARTERS[outer..][..GROUP], &QUARTERS[inner..][..GROUP]);
+    let factors = inlined!(|factors: &Factors| V::from_words(bytemuck::cast_ref(&factors.0)));
+    // The group's first step, or its last if it is undone.
+    let end = inlined!(|mut vectors: [V; 4], four: usize| {
+        if IS_FAR {
+            unrolled!(|pair in 0, 1| {
+                let [cosine, sine] = &turns[2 * four + pair];
+                [vectors[2 * pair], vectors[2 * pair + 1]] =
+                    turn([vectors[2 * pair], vectors[2 * pair + 1]], [factors(cosine), factors(sine)]);
+            });
+        } else {
+            unrolled!(|i| vectors[i] = vectors[i].short_scale(factors(&outer[4 * four + i])));
+        }
+        vectors
+    });
+    let rest = inlined!(|vectors| if IS_FAR { upper_stage(vectors) } else { hadamard(vectors) });
+
+    let mut fours = [[V::splat(0.0); 4]; 4];
     unrolled!(|four| {
         let mut vectors = [V::splat(0.0); 4];
-        unrolled!(|i| vectors[i] = V::load(&lines[(4 * four + i) * stride].0));
-        if !UNDOES {
-            unrolled!(|i| vectors[i] = vectors[i].mul(V::load(&signs[4 * four + i])));
-        }
-        fours[four] = hadamard(vectors);
-    });
-    let mut put = inlined!(|index: usize, vector: V| {
-        let vector = if UNDOES { vector.mul(V::load(&signs[index])) } else { vector };
-        lines[index * stride].0 = vector.to_array();
+        unrolled!(|i| vectors[i] = V::load(&lines[place(4 * four + i)].0));
+        fours[four] = if UNDOES { hadamard(vectors) } else { rest(end(vectors, four)) };
     });
     spill(&mut fours);
     unrolled!(|i| {
         let mut vectors = hadamard([fours[0][i], fours[1][i], fours[2][i], fours[3][i]]);
-        if DEALS {
-            unrolled!(|four| vectors[four] = vectors[four].exchange(4 * four + i));
-            vectors = hadamard(vectors);
-            unrolled!(|four| fours[four][i] = vectors[four]);
-        } else {
-            unrolled!(|four| put(4 * four + i, mix_lanes(vectors[four])));
-        }
-    });
-    if DEALS {
-        spill(&mut fours);
         unrolled!(|four| {
-            let vectors = hadamard(fours[four]);
-            unrolled!(|i| put(4 * four + i, vectors[i]));
+            let k = 4 * four + i;
+            // Between them, the two deals cross every bit of a lane's number.
+            let (distance, signs) =
+                (if IS_FAR { k % 8 + k / 8 * 16 } else { 2 * k }, factors(&inner[k]));
+            vectors[four] = match UNDOES {
+                false => vectors[four].short_exchange(distance).short_scale(signs),
+                true => vectors[four].short_scale(signs).short_exchange(distance),
+            };
         });
-    }
+        vectors = hadamard(vectors);
+        unrolled!(|four| fours[four][i] = vectors[four]);
+    });
+    spill(&mut fours);
+    unrolled!(|four| {
+        let vectors = if UNDOES { end(rest(fours[four]), four) } else { hadamard(fours[four]) };
+        unrolled!(|i| lines[place(4 * four + i)].0 = vectors[i].to_array());
+    });
 }
 
 #[inline(always)]
 fn hadamard<V: Vector>([a, b, c, d]: [V; 4]) -> [V; 4] {
-    let [a, b, c, d] = [a.add(b), a.sub(b), c.add(d), c.sub(d)];
-    [a.add(c), b.add(d), a.sub(c), b.sub(d)]
+    upper_stage([a.short_add(b), a.short_sub(b), c.short_add(d), c.short_sub(d)])
+}
+
+#[inline(always)]
+fn upper_stage<V: Vector>([a, b, c, d]: [V; 4]) -> [V; 4] {
+    [a.short_add(c), b.short_add(d), a.short_sub(c), b.short_sub(d)]
+}
+
+/// Mixes two vectors. It is its own transpose.
+#[inline(always)]
+fn turn<V: Vector>([a, b]: [V; 2], [cosine, sine]: [V; 2]) -> [V; 2] {
+    [
+        a.short_scale(cosine).short_add(b.short_scale(sine)),
+        a.short_scale(sine).short_sub(b.short_scale(cosine)),
+    ]
 }
 
 /// Stores a group that does not fit in the registers. Left to itself, the compiler would mingle
@@ -182,6 +205,23 @@ fn spill<V: Vector>(group: &mut [[V; 4]; 4]) {
     }
 }
 
+/// Fewer vectors than a group are turned in pairs, in so many rounds.
+const SHORT_ROUNDS: usize = 4;
+/// The cosine and sine of those turns.
+const SHORT_TURN: [i16; 2] = [26_214, 19_661];
+/// Those of each stage of [`mix_lanes`]. Two are uneven, so that results lie on no lattice.
+const LANE_TURNS: [[i16; 2]; 5] =
+    [[23_170, 23_171], [20_470, 25_587], [23_171, 23_170], [25_170, 20_981], [23_170, 23_171]];
+const SIGN_PLACES: usize = 1024;
+static SIGNS: [i16; SIGN_PLACES + GROUP * SHORTS] = {
+    let (mut signs, mut i) = ([0; _], 0);
+    while i < signs.len() {
+        signs[i] = [1, -1][Key(0).draw(i as u64) as usize % 2];
+        i += 1;
+    }
+    signs
+};
+
 /// A round gives each vector signs and mixes its lanes, and then turns it with a later vector.
 #[inline(always)]
 fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
@@ -190,38 +230,48 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
         let half = in_order::<UNDOES>(half, 2 * SHORT_ROUNDS);
         let round = half / 2;
         if half.is_multiple_of(2) {
-            for (line, signs) in lines.iter_mut().zip(signs(key, round)) {
-                let (vector, signs) = (V::load(&line.0), V::load(signs).mul(V::splat(4.0)));
+            let signs =
+                SIGNS[key.draw(round as u64) as usize % SIGN_PLACES..].as_chunks::<SHORTS>().0;
+            for (line, signs) in lines.iter_mut().zip(signs) {
+                let (vector, signs) = (V::load(&line.0), V::from_words(bytemuck::cast_ref(signs)));
                 line.0 = match UNDOES {
-                    false => mix_lanes(vector.mul(signs)),
-                    true => mix_lanes(vector).mul(signs),
+                    false => mix_lanes(vector.short_mul(signs)),
+                    true => mix_lanes(vector).short_mul(signs),
                 }
                 .to_array();
             }
         } else if len > 1 {
             let distance = ((1 << round) % len).max(1);
+            let angle = [V::splat_short(SHORT_TURN[0]), V::splat_short(SHORT_TURN[1])];
             for first in 0..len {
                 let first = in_order::<UNDOES>(first, len);
-                turn::<V>(lines, [first, (first + distance) % len], TURN);
+                let second =
+                    if first + distance < len { first + distance } else { first + distance - len };
+                let [a, b] = turn([V::load(&lines[first].0), V::load(&lines[second].0)], angle);
+                (lines[first].0, lines[second].0) = (a.to_array(), b.to_array());
             }
         }
     }
 }
 
-/// Multiplies the energy by 16, and is its own transpose.
+/// It is its own inverse.
 #[inline(always)]
 fn mix_lanes<V: Vector>(mut vector: V) -> V {
-    unrolled!(|stage| {
-        let upper = [0xaaaa, 0xcccc, 0xf0f0, 0xff00][stage];
-        let weights = V::splat(LANE_WEIGHTS[stage]).xor(V::splat(-0.0).clear_lanes(!upper));
-        vector = vector.mul_add(weights, vector.exchange(1 << stage));
+    static COSINES: [Factors; LANE_TURNS.len()] = {
+        let (mut table, mut i) = ([Factors([0; _]); _], 0);
+        while i < table.len() * SHORTS {
+            let (stage, lane) = (i / SHORTS, i % SHORTS);
+            table[stage].0[lane] = LANE_TURNS[stage][0] * [1, -1][lane >> stage & 1];
+            i += 1;
+        }
+        table
+    };
+    unrolled!(|stage in 0, 1, 2, 3, 4| {
+        let own = vector.short_scale(V::from_words(bytemuck::cast_ref(&COSINES[stage].0)));
+        let sine = V::splat_short(LANE_TURNS[stage][1]);
+        vector = own.short_add(vector.short_exchange(1 << stage).short_scale(sine));
     });
     vector
-}
-
-#[inline(always)]
-fn signs(key: Key, draw: usize) -> &'static [[f32; LANES]] {
-    SIGNS[key.draw(draw as u64) as usize % PLACES..][..GROUP * LANES].as_chunks().0
 }
 
 #[inline(always)]

@@ -121,7 +121,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             }
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
-            transcript.extend(bytemuck::cast_slice::<u16, u8>(&staged_recent));
+            transcript.extend(&staged_recent);
             accounts[worker] = (staged.to_vec(), staged_recent);
             received = Some((sender, extra_bits, messages));
         }
@@ -157,12 +157,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x7618_5cf3_ee1a_a7cb),
-        (2, 0x11fb_f369_250d_25bc),
-        (3, 0x6a38_6448_73d3_b1f7),
-        (4, 0x1770_e7ed_a498_b140),
-        (8, 0xbeed_9b84_4bd1_2e1c),
-        (32, 0xc8c9_f7ce_6d2c_23cc),
+        (1, 0xf597_1186_9f4c_3c07),
+        (2, 0x09e2_13a8_40b6_c7b5),
+        (3, 0xea73_5dfa_4ffa_a943),
+        (4, 0x0ad3_444b_75c4_c74e),
+        (8, 0x3a9e_0e2d_8cc3_701e),
+        (32, 0xcace_4319_3576_724e),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x61e5_9be1_e9e2_df56, "{found:x}");
+    assert!(found == 0xe1b4_4a42_f4f7_8845, "{found:x}");
 }
 
 #[test]

@@ -4,16 +4,14 @@
 //! first divided by its columns' norms, and then by its rows', each to the power 0.75. For any power
 //! up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
 
-use bytemuck::Zeroable;
-
 use crate::bits::places;
-use crate::energy::Squares;
+use crate::energy::{Total, products};
 use crate::ladder::{
     COARSE_BITS, COARSE_RUNGS, LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose,
 };
 use crate::mask::Mask;
-use crate::memory::{Row, get, only, set, times};
-use crate::simd::{Line, Vector, inlined, unrolled};
+use crate::memory::{Row, get, only, product, times};
+use crate::simd::{LANES, Vector, inlined, unrolled};
 use crate::tiling::{ACROSS, LEAST_ROWS, SIDE, Tile};
 
 /// Rows or columns with fewer live values than this, on average, have no scales, but for the
@@ -39,6 +37,7 @@ impl Scaled {
     pub const NONE: Self = Self { columns: 0, rows: 0, column_bits: 0 };
 
     /// Of a tile with this `mask`, which would be `full` without zeros.
+    #[inline(always)]
     pub fn new(mask: &Mask, full: &Mask, column_bits: usize) -> Self {
         let sent = |of: fn(&Mask) -> u64, least: usize| {
             let pays = |mask| {
@@ -84,67 +83,56 @@ pub struct Codes {
 impl Codes {
     const EVEN: Self = Self { ladders: [0; _], rungs: [0; _] };
 
-    /// Divides a tile of about unit energy by its scales. Gives those, and the energy that it has then.
+    /// For a tile of about unit energy, whose `columns` have these energies. Also gives the energy
+    /// that it has once it is divided by its scales.
     #[inline(always)]
-    pub fn divide<V: Vector>(tile: &mut Tile, mask: &Mask, scaled: Scaled) -> (Self, f32) {
+    pub fn fit<V: Vector>(
+        tile: &Tile,
+        columns: Row<V>,
+        mask: &Mask,
+        scaled: Scaled,
+    ) -> (Self, f32) {
         V::call(inlined!(move || {
-            let (mut codes, mut columns) = (Self::EVEN, Squares::<V>::new());
-            for row in 0..mask.height() {
-                columns.add(get(tile, row));
-            }
+            let (mut codes, is_coarse) = (Self::EVEN, scaled.column_bits == COARSE_BITS);
             if scaled.columns != 0 {
-                let mut lines = [Line::zeroed(); ACROSS];
-                set(&mut lines, 0, columns.0);
-                let (energies, rungs) = (bytemuck::cast_ref(&lines), &mut codes.rungs[..SIDE]);
-                codes.ladders[0] = choose(energies, scaled.column_bits, rungs);
+                codes.ladders[0] =
+                    choose(&to_floats(columns), scaled.column_bits, &mut codes.rungs[..SIDE]);
             }
-
-            for _ in 0..if scaled.column_bits == COARSE_BITS { COARSE_TRIES } else { 1 } {
-                let inverses = codes.columns::<V>(&codes.ladder(0).inverses);
-                let mut rows = [0.0; SIDE];
-                for row in 0..mask.height() {
-                    let mut squares = Squares::new();
-                    squares.add(product(get(tile, row), inverses));
-                    rows[row] = squares.total();
-                }
+            for _ in 0..if is_coarse { COARSE_TRIES } else { 1 } {
+                let rows = row_energies(
+                    tile,
+                    mask.height(),
+                    codes.side::<V>(0, &codes.ladder(0).inverses),
+                );
                 if scaled.rows != 0 {
-                    codes.ladders[1] = choose(&rows, RUNG_BITS, &mut codes.rungs[SIDE..]);
+                    codes.ladders[1] =
+                        choose(&to_floats(rows), RUNG_BITS, &mut codes.rungs[SIDE..]);
                 }
-
-                let (by_row, mut energy) = (&codes.ladder(1).inverses, 0.0);
-                for row in 0..mask.height() {
-                    energy += rows[row] * codes.row(row, by_row) * codes.row(row, by_row);
-                }
-                if (mask.is_scattered() || scaled.column_bits == COARSE_BITS)
-                    && energy * codes.mean_square::<V>(mask) > MOST_GAIN * columns.total()
+                let by_row = codes.side::<V>(1, &codes.ladder(1).inverses);
+                let energy = products(product(rows, by_row), by_row).sum();
+                if !(mask.is_scattered() || is_coarse)
+                    || energy * codes.mean_square::<V>(mask) <= MOST_GAIN * total(columns)
                 {
-                    // The same rungs of a shorter ladder lie closer together.
-                    codes.ladders[0] = codes.ladders[0].saturating_sub(1);
-                    continue;
+                    return (codes, energy);
                 }
-                for row in 0..mask.height() {
-                    let divided = times(product(get(tile, row), inverses), codes.row(row, by_row));
-                    set(tile, row, divided);
-                }
-                return (codes, energy);
+                // The same rungs of a shorter ladder lie closer together.
+                codes.ladders[0] = codes.ladders[0].saturating_sub(1);
             }
-            (Self::EVEN, columns.total())
+            (Self::EVEN, total(columns))
         }))
     }
 
-    /// Gives `each` of the first `height` rows of `tile` times its scales, with zeros outside `mask`.
+    /// The columns' and the rows'.
     #[inline(always)]
-    pub fn multiply<V: Vector>(
-        &self,
-        tile: &Tile,
-        (mask, height): (&Mask, usize),
-        mut each: impl FnMut(usize, Row<V>),
-    ) {
-        let columns = self.columns::<V>(&self.ladder(0).scales);
-        for row in 0..height {
-            let values = only(get(tile, row), mask.rows[row]);
-            each(row, times(product(values, columns), self.row(row, &self.ladder(1).scales)));
-        }
+    pub fn scales<V: Vector>(&self) -> (Row<V>, [f32; SIDE]) {
+        (self.side(0, &self.ladder(0).scales), to_floats(self.side::<V>(1, &self.ladder(1).scales)))
+    }
+
+    /// The same, of which the rows' are multiplied by `gain`.
+    #[inline(always)]
+    pub fn inverses<V: Vector>(&self, gain: f32) -> (Row<V>, [f32; SIDE]) {
+        let rows = times(self.side::<V>(1, &self.ladder(1).inverses), gain);
+        (self.side(0, &self.ladder(0).inverses), to_floats(rows))
     }
 
     /// A byte for the ladders, and then the rungs that are sent.
@@ -155,8 +143,11 @@ impl Codes {
         if scaled.are_all() {
             let eights = self.rungs.as_chunks::<8>().0;
             for (packed, rungs) in bytes.as_chunks_mut::<RUNG_BITS>().0.iter_mut().zip(eights) {
-                let word =
-                    rungs.iter().rev().fold(0, |word, &rung| word << RUNG_BITS | u32::from(rung));
+                // Gathers eight rungs, each from a byte of its own.
+                let mut word = u64::from_le_bytes(*rungs);
+                word = (word | word >> 5) & 0x003f_003f_003f_003f;
+                word = (word | word >> 10) & 0x0000_0fff_0000_0fff;
+                word |= word >> 20;
                 packed.copy_from_slice(&word.to_le_bytes()[..RUNG_BITS]);
             }
             return;
@@ -203,34 +194,23 @@ impl Codes {
         &LADDERS[usize::from(self.ladders[side]) % LADDERS.len()]
     }
 
+    /// What the `table` has for each column, or for each row.
     #[inline(always)]
-    fn columns<V: Vector>(&self, table: &[f32; RUNGS]) -> Row<V> {
-        let mut lines = [Line::zeroed(); ACROSS];
-        let values: &mut [f32; SIDE] = bytemuck::cast_mut(&mut lines);
-        for column in 0..SIDE {
-            values[column] = table[usize::from(self.rungs[column]) % RUNGS];
-        }
-        get(&lines, 0)
-    }
-
-    #[inline(always)]
-    fn row(&self, row: usize, table: &[f32; RUNGS]) -> f32 {
-        table[usize::from(self.rungs[SIDE + row]) % RUNGS]
+    fn side<V: Vector>(&self, side: usize, table: &[f32; RUNGS]) -> Row<V> {
+        let (rungs, mut values) = (self.rungs.as_chunks::<LANES>().0, [V::splat(0.0); ACROSS]);
+        unrolled!(|i| values[i] = V::look_up(table, &rungs[ACROSS * side + i]));
+        values
     }
 
     /// Over about how many values they spread the noise.
     #[inline(always)]
-    pub fn spread(&self, mask: &Mask) -> f32 {
+    pub fn spread<V: Vector>(&self, mask: &Mask) -> f32 {
         let mut spread = mask.count as f32;
         for (side, live) in [mask.live_columns, mask.live_rows].into_iter().enumerate() {
-            let (mut squares, mut fourths) = (0.0, 0.0);
-            let is_mild = self.ladder(side).scales[RUNGS - 1] > 0.5;
-            for place in places(if is_mild { 0 } else { live }) {
-                let scale = self.ladder(side).scales[usize::from(self.rungs[SIDE * side + place])];
-                (squares, fourths) = (squares + scale * scale, fourths + scale.powi(4));
-            }
-            spread *=
-                if is_mild { 1.0 } else { squares * squares / fourths / live.count_ones() as f32 };
+            let scales = only(self.side::<V>(side, &self.ladder(side).scales), live);
+            let squares = product(scales, scales);
+            spread *= total(squares).powi(2)
+                / (products(squares, squares).sum() * live.count_ones() as f32);
         }
         spread
     }
@@ -238,17 +218,49 @@ impl Codes {
     /// Of the live values' scales: what they multiply evenly spread noise by.
     #[inline(always)]
     fn mean_square<V: Vector>(&self, mask: &Mask) -> f32 {
-        let (columns, mut squares) = (self.columns::<V>(&self.ladder(0).scales), Squares::new());
+        let ((columns, rows), mut squares) = (self.scales::<V>(), Total::new());
         for row in 0..mask.height() {
-            squares
-                .add(times(only(columns, mask.rows[row]), self.row(row, &self.ladder(1).scales)));
+            squares.add_times(only(columns, mask.rows[row]), rows[row] * rows[row]);
         }
-        squares.total() / mask.count as f32
+        squares.get() / mask.count as f32
     }
 }
 
+/// Of the first `height` rows, once each is multiplied by `factors`.
 #[inline(always)]
-fn product<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
-    unrolled!(|i| a[i] = a[i].mul(b[i]));
-    a
+fn row_energies<V: Vector>(tile: &Tile, height: usize, factors: Row<V>) -> Row<V> {
+    let mut energies = [V::splat(0.0); ACROSS];
+    for part in 0..height.div_ceil(LANES).min(ACROSS) {
+        let of_row = inlined!(|row: usize| {
+            let values = product(get(tile, LANES * part + row), factors);
+            if LANES * part + row < height { products(values, values) } else { V::splat(0.0) }
+        });
+        // Each round adds up as `Vector::sum` does, and leaves half as many vectors.
+        let mut sums = [V::splat(0.0); 4];
+        unrolled!(|i| {
+            let halves =
+                [fold(of_row(i), of_row(i + 8), 8), fold(of_row(i + 4), of_row(i + 12), 8)];
+            sums[i] = fold(halves[0], halves[1], 4);
+        });
+        energies[part] = fold(fold(sums[0], sums[2], 2), fold(sums[1], sums[3], 2), 1);
+    }
+    energies
+}
+
+/// Adds the lanes that are a `distance` apart: those of `lower` in the lower place, and those of `upper` in the other.
+#[inline(always)]
+fn fold<V: Vector>(lower: V, upper: V, distance: usize) -> V {
+    let uppers = [0xaaaa, 0xcccc, 0xf0f0, 0xff00][distance.ilog2() as usize];
+    let select = inlined!(|a: V, b: V| a.clear_lanes(uppers).or(b.clear_lanes(!uppers)));
+    select(lower, upper).add(select(upper, lower).exchange(distance))
+}
+
+#[inline(always)]
+fn total<V: Vector>([a, b, c, d]: Row<V>) -> f32 {
+    a.add(b).add(c.add(d)).sum()
+}
+
+#[inline(always)]
+fn to_floats<V: Vector>([a, b, c, d]: Row<V>) -> [f32; SIDE] {
+    bytemuck::cast([a.to_array(), b.to_array(), c.to_array(), d.to_array()])
 }

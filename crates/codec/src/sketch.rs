@@ -6,14 +6,25 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::random::{Key, signs};
-use crate::simd::{LANES, Line, Vector, inlined};
+use crate::random::Key;
+use crate::simd::{LANES, Line, Vector, inlined, unrolled};
 
 /// The energy of a sketch is that of its values to within the root of 2 over this.
 pub const BUCKETS: usize = 128;
 /// The energies of errors that are spread over more values than this add up to within about 5%.
 const FEW_VALUES: f64 = 1000.0;
 const VECTORS: usize = BUCKETS / LANES;
+
+/// A tile's rows take their signs from so many places in [`SIGNS`].
+const PLACES: usize = 32;
+static SIGNS: [Line; PLACES + VECTORS] = {
+    let (mut signs, mut i) = ([Line([0.0; _]); _], 0);
+    while i < signs.len() * LANES {
+        signs[i / LANES].0[i % LANES] = [1.0, -1.0][Key(1).draw(i as u64) as usize % 2];
+        i += 1;
+    }
+    signs
+};
 
 /// The buckets come in four parts, since serde stops at arrays of 32.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,28 +44,30 @@ impl Sketch {
     #[inline(always)]
     pub(crate) fn add_tile<V: Vector>(&mut self, lines: &[Line], key: Key) {
         V::call(inlined!(move || {
-            let (draw, mut sums) = (key.draw(0), [V::splat(0.0); VECTORS]);
-            let signs = signs(draw, lines.len());
-            for (turn, (lines, signs)) in
-                lines.chunks(VECTORS).zip(signs.chunks(VECTORS)).enumerate()
-            {
-                // Two rows fill the buckets. The next two find them moved, so a column is spread out.
-                let distance = turn & turn.wrapping_neg();
-                let old = sums;
-                for i in 0..VECTORS {
-                    sums[i] = match distance {
-                        1 => old[i].exchange(1),
-                        2 => old[i].exchange(2),
-                        4 => old[i].exchange(4),
-                        8 => old[i].exchange(8),
-                        _ => old[i ^ 1],
-                    };
-                    if let (Some(line), Some(signs)) = (lines.get(i), signs.get(i)) {
-                        sums[i] = V::load(&line.0).mul_add(V::load(signs), sums[i]);
-                    }
-                }
+            let (mut draw, mut sums) = (key.draw(0), [V::splat(0.0); VECTORS]);
+            let mut next_signs = inlined!(|| {
+                draw = draw.wrapping_mul(0xd134_2543_de82_ef95).wrapping_add(1);
+                &SIGNS[(draw >> 32) as usize % PLACES..][..VECTORS]
+            });
+            // Two rows fill the buckets. The next two find them with other signs and in other
+            // places, so that a column is spread out.
+            let (pairs, last) = lines.as_chunks::<VECTORS>();
+            for (turn, lines) in pairs.iter().enumerate() {
+                let signs = next_signs();
+                unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {
+                    sums[i] = sums[i].mul_add(V::load(&signs[i].0), V::load(&lines[i].0));
+                });
+                // One vector a turn moves its lanes, and all move up.
+                let wrapped =
+                    if turn / VECTORS % 2 == 0 { sums[7].exchange(1) } else { sums[7].exchange(2) };
+                sums = [wrapped, sums[0], sums[1], sums[2], sums[3], sums[4], sums[5], sums[6]];
             }
-            let (first, buckets) = ((draw >> 32) as usize, self.0.as_flattened_mut());
+            let signs = [next_signs(), next_signs()];
+            unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {
+                let line = last.get(i).map_or([0.0; LANES], |line| line.0);
+                sums[i] = sums[i].mul_add(V::load(&signs[0][i].0), V::load(&line)).mul(V::load(&signs[1][i].0));
+            });
+            let (first, buckets) = (key.draw(1) as usize, self.0.as_flattened_mut());
             for i in 0..VECTORS {
                 let (to, sums) = (LANES * (first.wrapping_add(i) % VECTORS), sums[i].to_array());
                 for lane in 0..LANES {

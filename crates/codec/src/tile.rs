@@ -5,16 +5,19 @@
 
 use bytemuck::Zeroable;
 
-use crate::energy::{Factor, Squares};
+use crate::energy::{Factor, Total};
 use crate::grid::Grid;
 use crate::header;
-use crate::mask::Mask;
-use crate::memory::{Ahead, Row};
+use crate::mask::{Gathered, Mask};
+use crate::memory::{Ahead, Row, get, only, product, times};
 use crate::random::Key;
-use crate::rotation::rotate;
+use crate::rotation::{NORM, rotate};
 use crate::scales::{Codes, Scaled};
-use crate::simd::{Vector, inlined};
+use crate::simd::{Vector, inlined, unrolled};
 use crate::tiling::Tile;
+
+/// It is added to each short that a tile decodes to, since only a zero may decode to zero.
+const NUDGE: f32 = 1.0 / 1024.0;
 
 /// How the tiles of one tensor are compressed on one hop.
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +33,7 @@ pub struct Format {
 #[derive(Zeroable)]
 pub struct Work {
     pub tile: Tile,
-    gathered: Tile,
+    pub shorts: Gathered,
 }
 
 /// What sender and receiver both know of one tile.
@@ -42,11 +45,19 @@ pub struct TileCodec<'a> {
     key: Key,
 }
 
+/// What a tile says besides its levels.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    factor: f64,
+    pub codes: Codes,
+}
+
 impl<'a> TileCodec<'a> {
     /// For a tile with this `mask`, which would be `full` without zeros.
     ///
     /// A rare row of a table may wait long for its next gradient, and so would its error. So a tile
     /// has 8 bits a value if its zeros let it do that in half the bytes of a full result.
+    #[inline(always)]
     pub fn new(format: Format, mask: &'a Mask, full: &Mask, key: Key) -> Self {
         let is_sparse = 2 * 8 * mask.count <= usize::from(format.bits) * full.count
             && Grid::FINEST.packed_len(mask.vectors()) <= format.grid.packed_len(full.vectors());
@@ -63,78 +74,72 @@ impl<'a> TileCodec<'a> {
         self.grid.noise
     }
 
-    /// Over about how many values the noise of `bytes` is spread.
-    #[inline(always)]
-    pub fn spread(&self, bytes: &[u8]) -> f64 {
-        Codes::read(self.scaled, &bytes[header::LEN..][..self.scaled.len()])
-            .spread(self.mask)
-            .into()
-    }
-
     /// In bytes. Zeros never make a tile longer.
+    #[inline(always)]
     pub fn len(&self) -> usize {
         header::LEN + self.scaled.len() + self.grid.packed_len(self.mask.vectors())
     }
 
-    /// Writes `size` times `work.tile`, which must have about unit energy, and zeros outside the mask.
+    /// Writes `size` times `work.tile`, and leaves the levels in `work.shorts`. The tile must have
+    /// about unit energy, with these energies of its `columns`, and zeros outside the mask.
     #[inline(always)]
-    pub fn compress<V: Vector, const N: usize>(
+    pub fn compress<V: Vector>(
         &self,
-        work: &mut Work,
-        size: f64,
+        (Work { tile, shorts }, ahead): (&mut Work, &mut Ahead),
+        (size, columns): (f64, Row<V>),
         bytes: &mut [u8],
-        ahead: &mut Ahead<N>,
-    ) {
-        let (codes, energy) = Codes::divide::<V>(&mut work.tile, self.mask, self.scaled);
-        let values = if self.mask.is_prefix {
-            &mut work.tile
-        } else {
-            self.mask.gather::<V>(&work.tile, &mut work.gathered);
-            &mut work.gathered
-        };
-        let vectors = self.mask.vectors();
-        rotate::<V, false, N>(values, vectors, self.key, ahead);
+    ) -> Sizes {
+        let (codes, energy) = Codes::fit::<V>(tile, columns, self.mask, self.scaled);
+        let (dither, vectors) = (self.key.draw(u64::MAX), self.mask.vectors());
+        // The gain varies a little, or a value that recurs would always be rounded the same way.
+        let gain = (NORM - f32::from(dither as u8) * 2.0) / energy.sqrt();
+        V::call(inlined!(|| {
+            let (columns, rows) = codes.inverses::<V>(gain);
+            let divided = inlined!(|row: usize| {
+                ahead.fetch_at(row);
+                times(product(get(tile, row), columns), rows[row])
+            });
+            self.mask.gather::<V>(divided, shorts);
+        }));
+        rotate::<V, false>(shorts.lines(), vectors, self.key, ahead);
         let (scales, packed) = bytes[header::LEN..].split_at_mut(self.scaled.len());
         codes.write(self.scaled, scales);
-        let overlap = self.grid.quantize::<V>(&mut values[..vectors], energy, packed);
+        let overlap = self.grid.quantize::<V>(&mut shorts.lines()[..vectors], packed);
         // With this factor the result is right on average, and its error is only noise.
-        header::write(size * f64::from(energy / overlap), self.key.draw(u64::MAX), bytes);
+        let factor = size * f64::from(energy * gain) / f64::from(overlap);
+        header::write(factor, dither, bytes);
+        Sizes { factor: header::read(bytes), codes }
     }
 
-    /// Leaves the levels of a tile in `work`, as [`TileCodec::compress`] does.
+    /// Leaves the levels of a tile in `shorts`, as [`TileCodec::compress`] does.
     #[inline(always)]
-    pub fn unpack<V: Vector>(&self, bytes: &[u8], work: &mut Work) {
-        let values = if self.mask.is_prefix { &mut work.tile } else { &mut work.gathered };
-        let packed = &bytes[header::LEN + self.scaled.len()..];
-        self.grid.unpack::<V>(packed, &mut values[..self.mask.vectors()]);
+    pub fn unpack<V: Vector>(&self, bytes: &[u8], shorts: &mut Gathered) -> Sizes {
+        let (scales, packed) = bytes[header::LEN..].split_at(self.scaled.len());
+        self.grid.unpack::<V>(packed, &mut shorts.lines()[..self.mask.vectors()]);
+        Sizes { factor: header::read(bytes), codes: Codes::read(self.scaled, scales) }
     }
 
-    /// Gives `each` of the first `height` rows that `bytes` decode to, once `work` holds their levels.
+    /// Gives `each` of the first `height` rows that a tile decodes to, once `shorts` holds its levels.
     /// Returns their energy.
     #[inline(always)]
-    pub fn expand<V: Vector, const N: usize>(
+    pub fn expand<V: Vector>(
         &self,
-        bytes: &[u8],
+        Sizes { factor: size, codes }: &Sizes,
         height: usize,
-        (work, ahead): (&mut Work, &mut Ahead<N>),
+        (shorts, ahead): (&mut Gathered, &mut Ahead),
         mut each: impl FnMut(usize, Row<V>),
     ) -> f64 {
-        let values = if self.mask.is_prefix { &mut work.tile } else { &mut work.gathered };
-        let (scales, vectors) = (&bytes[header::LEN..][..self.scaled.len()], self.mask.vectors());
-        rotate::<V, true, N>(values, vectors, self.key, ahead);
-        if !self.mask.is_prefix {
-            self.mask.scatter::<V>(&work.gathered, &mut work.tile);
+        rotate::<V, true>(shorts.lines(), self.mask.vectors(), self.key, ahead);
+        let (factor, mut squares, mut at) = (Factor::new(*size), Total::new(), 0);
+        let (columns, rows) = codes.scales::<V>();
+        let nudges = times(columns, NUDGE);
+        for row in 0..height {
+            let mut values = self.mask.scatter::<V>(row, shorts, &mut at);
+            unrolled!(|i| values[i] = values[i].mul_add(columns[i], nudges[i]));
+            let (values, scale) = (only(values, self.mask.rows[row]), rows[row]);
+            squares.add_times(values, scale * scale);
+            each(row, times(factor.shift(values), scale * factor.rest));
         }
-        let size = header::read(bytes);
-        let (factor, mut squares) = (Factor::new(size), Squares::new());
-        Codes::read(self.scaled, scales).multiply(
-            &work.tile,
-            (self.mask, height),
-            inlined!(|row, shape| {
-                squares.add(shape);
-                each(row, factor.times(shape));
-            }),
-        );
-        f64::from(squares.total()) * size * size
+        f64::from(squares.get()) * size * size
     }
 }

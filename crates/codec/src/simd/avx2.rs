@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, LANES, Line, Vector};
+use super::{Kernel, LANES, Line, SHORTS, Vector};
 
 pub fn is_available() -> bool {
     is_x86_feature_detected!("avx2")
@@ -81,6 +81,23 @@ fn exchange(mut lanes: __m256, distance: usize) -> __m256 {
     }
 }
 
+/// The order of 16 bytes in which short `i` takes the value of short `i ^ distance`.
+#[inline(always)]
+pub fn exchanged_shorts(distance: usize) -> [u8; 16] {
+    let bytes = u128::from_le_bytes([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
+    (bytes ^ u128::from_le_bytes([2 * distance as u8; 16])).to_le_bytes()
+}
+
+/// Parts the two registers that a packing instruction has interleaved.
+#[inline(always)]
+fn in_order([low, high]: [__m256i; 2]) -> Avx2 {
+    const ORDER: i32 = 0b11_01_10_00;
+    Avx2(cast(avx2!([
+        _mm256_permute4x64_epi64::<ORDER>(low),
+        _mm256_permute4x64_epi64::<ORDER>(high)
+    ])))
+}
+
 impl Vector for Avx2 {
     const HOLDS_GROUP: bool = false;
 
@@ -138,22 +155,6 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn mul_add(self, factor: Self, term: Self) -> Self {
         both!(_mm256_fmadd_ps, self, factor, term)
-    }
-
-    #[inline(always)]
-    fn mul_sub(self, factor: Self, term: Self) -> Self {
-        both!(_mm256_fmsub_ps, self, factor, term)
-    }
-
-    #[inline(always)]
-    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
-        both!(_mm256_fnmadd_ps, self, factor, term)
-    }
-
-    #[inline(always)]
-    fn clamp(self, least: Self, most: Self) -> Self {
-        let raised = both!(_mm256_max_ps, self, least);
-        both!(_mm256_min_ps, raised, most)
     }
 
     #[inline(always)]
@@ -234,10 +235,7 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn pack_halves(self, next: Self) -> Self {
         let [a, b, c, d]: [__m256i; 4] = cast([self.0, next.0]);
-        Self(cast(avx2!([
-            _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(a, b)),
-            _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(c, d)),
-        ])))
+        in_order(avx2!([_mm256_packus_epi32(a, b), _mm256_packus_epi32(c, d)]))
     }
 
     #[inline(always)]
@@ -254,5 +252,108 @@ impl Vector for Avx2 {
             _mm256_set_m128i(_mm256_cvtps_ph::<NEAREST>(b), _mm256_cvtps_ph::<NEAREST>(a)),
             _mm256_set_m128i(_mm256_cvtps_ph::<NEAREST>(d), _mm256_cvtps_ph::<NEAREST>(c)),
         ])))
+    }
+
+    #[inline(always)]
+    fn least_size(self, other: Self) -> Self {
+        let sizes = Self::splat_bits(u32::MAX >> 1);
+        let (ours, theirs) = (self.and(sizes), other.and(sizes));
+        both!(_mm256_min_ps, ours, theirs)
+    }
+
+    #[inline(always)]
+    fn look_up(table: &[f32; 8], places: &[u8; LANES]) -> Self {
+        let [low, high]: [i64; 2] = cast(*places);
+        Self(avx2!([
+            _mm256_permutevar8x32_ps(cast(*table), _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(low))),
+            _mm256_permutevar8x32_ps(cast(*table), _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(high)))
+        ]))
+    }
+
+    #[inline(always)]
+    fn round_to_shorts(self, next: Self) -> Self {
+        let ([a, b], [c, d]) = (self.0, next.0);
+        in_order(avx2!([
+            _mm256_packs_epi32(_mm256_cvtps_epi32(a), _mm256_cvtps_epi32(b)),
+            _mm256_packs_epi32(_mm256_cvtps_epi32(c), _mm256_cvtps_epi32(d))
+        ]))
+    }
+
+    #[inline(always)]
+    fn from_shorts(shorts: &[i16; LANES]) -> Self {
+        let [low, high]: [__m128i; 2] = cast(*shorts);
+        Self(avx2!([
+            _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(low)),
+            _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(high))
+        ]))
+    }
+
+    #[inline(always)]
+    fn from_signed_bytes(bytes: &[u8; SHORTS]) -> Self {
+        let [low, high]: [__m128i; 2] = cast(*bytes);
+        Self(cast(avx2!([_mm256_cvtepi8_epi16(low), _mm256_cvtepi8_epi16(high)])))
+    }
+
+    #[inline(always)]
+    fn pack_bytes(self, next: Self) -> Self {
+        let [a, b, c, d]: [__m256i; 4] = cast([self.0, next.0]);
+        in_order(avx2!([_mm256_packus_epi16(a, b), _mm256_packus_epi16(c, d)]))
+    }
+
+    #[inline(always)]
+    fn short_add(self, other: Self) -> Self {
+        both_as_integers!(_mm256_add_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_sub(self, other: Self) -> Self {
+        both_as_integers!(_mm256_sub_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_mul(self, other: Self) -> Self {
+        both_as_integers!(_mm256_mullo_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_mul_high(self, other: Self) -> Self {
+        both_as_integers!(_mm256_mulhi_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_scale(self, other: Self) -> Self {
+        both_as_integers!(_mm256_mulhrs_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_min(self, other: Self) -> Self {
+        both_as_integers!(_mm256_min_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_max(self, other: Self) -> Self {
+        both_as_integers!(_mm256_max_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_dot(self, other: Self) -> Self {
+        both_as_integers!(_mm256_madd_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_shift_left(self, count: u32) -> Self {
+        let ([low, high], count): ([__m256i; 2], __m128i) = (cast(self.0), cast(u128::from(count)));
+        Self(cast(avx2!([_mm256_sll_epi16(low, count), _mm256_sll_epi16(high, count)])))
+    }
+
+    #[inline(always)]
+    fn short_shift_right(self, count: u32) -> Self {
+        let ([low, high], count): ([__m256i; 2], __m128i) = (cast(self.0), cast(u128::from(count)));
+        Self(cast(avx2!([_mm256_srl_epi16(low, count), _mm256_srl_epi16(high, count)])))
+    }
+
+    #[inline(always)]
+    fn short_exchange(self, distance: usize) -> Self {
+        self.shuffle_bytes(exchanged_shorts(distance % 8)).exchange(distance / 8 * 4)
     }
 }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, LANES, Line, Vector, avx2};
+use super::{Kernel, LANES, Line, SHORTS, Vector, avx2};
 
 pub fn is_available() -> bool {
     avx2::is_available()
@@ -29,6 +29,19 @@ macro_rules! avx512 {
         // SAFETY: `Avx512` is only named by `run`, whose caller has checked the processor.
         unsafe { $call }
     };
+}
+
+/// Parts the two vectors that a packing instruction has interleaved.
+#[inline(always)]
+fn in_order(interleaved: __m512i) -> Avx512 {
+    let order: __m512i = cast([0, 2, 4, 6, 1, 3, 5, 7_u64]);
+    Avx512(cast(avx512!(_mm512_permutexvar_epi64(order, interleaved))))
+}
+
+/// A bit for each of a vector's first bytes.
+#[inline(always)]
+fn first(bytes: usize) -> u64 {
+    if bytes < 64 { (1 << bytes) - 1 } else { u64::MAX }
 }
 
 impl Vector for Avx512 {
@@ -83,21 +96,6 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn mul_add(self, factor: Self, term: Self) -> Self {
         Self(avx512!(_mm512_fmadd_ps(self.0, factor.0, term.0)))
-    }
-
-    #[inline(always)]
-    fn mul_sub(self, factor: Self, term: Self) -> Self {
-        Self(avx512!(_mm512_fmsub_ps(self.0, factor.0, term.0)))
-    }
-
-    #[inline(always)]
-    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
-        Self(avx512!(_mm512_fnmadd_ps(self.0, factor.0, term.0)))
-    }
-
-    #[inline(always)]
-    fn clamp(self, least: Self, most: Self) -> Self {
-        Self(avx512!(_mm512_min_ps(_mm512_max_ps(self.0, least.0), most.0)))
     }
 
     #[inline(always)]
@@ -180,9 +178,7 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn pack_halves(self, next: Self) -> Self {
-        let interleaved = avx512!(_mm512_packus_epi32(cast(self.0), cast(next.0)));
-        let order: __m512i = cast([0, 2, 4, 6, 1, 3, 5, 7_u64]);
-        Self(cast(avx512!(_mm512_permutexvar_epi64(order, interleaved))))
+        in_order(avx512!(_mm512_packus_epi32(cast(self.0), cast(next.0))))
     }
 
     #[inline(always)]
@@ -197,5 +193,106 @@ impl Vector for Avx512 {
             let high = _mm512_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(next.0);
             cast(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high))
         }))
+    }
+
+    #[inline(always)]
+    fn least_size(self, other: Self) -> Self {
+        Self(avx512!(_mm512_range_ps::<0b1010>(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn look_up(table: &[f32; 8], places: &[u8; LANES]) -> Self {
+        Self(avx512!(_mm512_permutexvar_ps(_mm512_cvtepu8_epi32(cast(*places)), cast([*table; 2]))))
+    }
+
+    #[inline(always)]
+    fn round_to_shorts(self, next: Self) -> Self {
+        in_order(avx512!(_mm512_packs_epi32(
+            _mm512_cvtps_epi32(self.0),
+            _mm512_cvtps_epi32(next.0)
+        )))
+    }
+
+    #[inline(always)]
+    fn from_shorts(shorts: &[i16; LANES]) -> Self {
+        Self(avx512!(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(cast(*shorts)))))
+    }
+
+    #[inline(always)]
+    fn from_signed_bytes(bytes: &[u8; SHORTS]) -> Self {
+        Self(cast(avx512!(_mm512_cvtepi8_epi16(cast(*bytes)))))
+    }
+
+    #[inline(always)]
+    fn pack_bytes(self, next: Self) -> Self {
+        in_order(avx512!(_mm512_packus_epi16(cast(self.0), cast(next.0))))
+    }
+
+    #[inline(always)]
+    fn short_add(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_add_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_sub(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_sub_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_mul(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_mullo_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_mul_high(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_mulhi_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_scale(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_mulhrs_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_min(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_min_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_max(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_max_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_dot(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_madd_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_shift_left(self, count: u32) -> Self {
+        Self(cast(avx512!(_mm512_sllv_epi16(cast(self.0), _mm512_set1_epi16(count as i16)))))
+    }
+
+    #[inline(always)]
+    fn short_shift_right(self, count: u32) -> Self {
+        Self(cast(avx512!(_mm512_srlv_epi16(cast(self.0), _mm512_set1_epi16(count as i16)))))
+    }
+
+    #[inline(always)]
+    fn short_exchange(self, distance: usize) -> Self {
+        let near = if distance % 2 == 1 { distance % 8 } else { 0 };
+        self.shuffle_bytes(avx2::exchanged_shorts(near)).exchange((distance - near) / 2)
+    }
+
+    #[inline(always)]
+    fn from_first_bytes(bytes: &[u8]) -> Self {
+        // SAFETY: `run` has the instruction, and it touches only the slice's bytes.
+        Self(cast(unsafe { _mm512_maskz_loadu_epi8(first(bytes.len()), bytes.as_ptr().cast()) }))
+    }
+
+    #[inline(always)]
+    fn to_first_bytes(self, to: &mut [u8]) {
+        // SAFETY: as above.
+        unsafe { _mm512_mask_storeu_epi8(to.as_mut_ptr().cast(), first(to.len()), cast(self.0)) }
     }
 }

@@ -16,6 +16,8 @@ use std::sync::LazyLock;
 pub use float_mode::with_standard_floats;
 
 pub const LANES: usize = 16;
+/// A vector can also be seen as so many 16-bit integers.
+pub const SHORTS: usize = 2 * LANES;
 
 /// A vector in memory that is one whole cache line, and so loads at twice the speed.
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
@@ -43,12 +45,10 @@ pub trait Vector: Copy {
     fn mul(self, other: Self) -> Self;
     /// `self * factor + term`
     fn mul_add(self, factor: Self, term: Self) -> Self;
-    /// `self * factor - term`
-    fn mul_sub(self, factor: Self, term: Self) -> Self;
-    /// `term - self * factor`
-    fn neg_mul_add(self, factor: Self, term: Self) -> Self;
-    /// No lane may be NaN.
-    fn clamp(self, least: Self, most: Self) -> Self;
+    /// The smaller of the two sizes. It may be anything if either is NaN.
+    fn least_size(self, other: Self) -> Self;
+    /// Only the lowest three bits of a place count.
+    fn look_up(table: &[f32; 8], places: &[u8; LANES]) -> Self;
     /// Adds the upper half of the lanes to the lower until one is left.
     fn sum(self) -> f32;
     /// Lane `i` takes the value of lane `i ^ distance`.
@@ -75,6 +75,54 @@ pub trait Vector: Copy {
     fn from_float16(bytes: &[u8; 2 * LANES]) -> Self;
     /// Our lanes as float16, and then `next`'s.
     fn pack_float16(self, next: Self) -> Self;
+
+    /// Our lanes as the nearest shorts, and then `next`'s. They must fit.
+    fn round_to_shorts(self, next: Self) -> Self;
+    fn from_shorts(shorts: &[i16; LANES]) -> Self;
+    /// Each byte becomes a short.
+    fn from_signed_bytes(bytes: &[u8; SHORTS]) -> Self;
+    /// Our shorts as bytes, and then `next`'s. They must be from 0 to 255.
+    fn pack_bytes(self, next: Self) -> Self;
+
+    // These work on shorts, and wrap.
+    fn short_add(self, other: Self) -> Self;
+    fn short_sub(self, other: Self) -> Self;
+    fn short_mul(self, other: Self) -> Self;
+    /// `self * other >> 16`
+    fn short_mul_high(self, other: Self) -> Self;
+    /// `self * other + (1 << 14) >> 15`
+    fn short_scale(self, other: Self) -> Self;
+    fn short_min(self, other: Self) -> Self;
+    fn short_max(self, other: Self) -> Self;
+    /// The products, added in pairs to 32 bits.
+    fn short_dot(self, other: Self) -> Self;
+    fn short_shift_left(self, count: u32) -> Self;
+    /// Fills with zeros.
+    fn short_shift_right(self, count: u32) -> Self;
+    /// Short `i` takes the value of short `i ^ distance`.
+    fn short_exchange(self, distance: usize) -> Self;
+
+    #[inline(always)]
+    fn splat_short(value: i16) -> Self {
+        Self::from_words(&bytemuck::cast([value; SHORTS]))
+    }
+
+    /// Up to a vector's worth, filled up with zeros.
+    #[inline(always)]
+    fn from_first_bytes(bytes: &[u8]) -> Self {
+        let mut words = [0; 4 * LANES];
+        words[..bytes.len()].copy_from_slice(bytes);
+        Self::from_words(&words)
+    }
+
+    /// As many as there is room for, which is at most all.
+    #[inline(always)]
+    fn to_first_bytes(self, to: &mut [u8]) {
+        match to.first_chunk_mut() {
+            Some(whole) => *whole = self.to_words(),
+            None => to.copy_from_slice(&self.to_words()[..to.len()]),
+        }
+    }
 
     /// Moves the lanes whose bits are set to the front. The others may hold anything.
     #[inline(always)]

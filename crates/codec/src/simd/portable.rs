@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use half::f16;
 
-use super::{Kernel, LANES, Line, Vector};
+use super::{Kernel, LANES, Line, SHORTS, Vector};
 
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     kernel.run::<Portable>()
@@ -25,6 +25,21 @@ impl Portable {
     #[inline]
     fn from_bits(bits: impl Fn(usize) -> u32) -> Self {
         Self(from_fn(|i| f32::from_bits(bits(i))))
+    }
+
+    #[inline]
+    fn shorts(&self) -> &[i16; SHORTS] {
+        bytemuck::cast_ref(&self.0)
+    }
+
+    #[inline]
+    fn of_shorts(short: impl Fn(usize) -> i16) -> Self {
+        Self(bytemuck::cast::<[i16; SHORTS], _>(from_fn(short)))
+    }
+
+    #[inline]
+    fn zip_shorts(self, other: Self, each: impl Fn(i16, i16) -> i16) -> Self {
+        Self::of_shorts(|i| each(self.shorts()[i], other.shorts()[i]))
     }
 }
 
@@ -74,21 +89,6 @@ impl Vector for Portable {
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn mul_add(self, factor: Self, term: Self) -> Self {
         Self(from_fn(|i| self.0[i].mul_add(factor.0[i], term.0[i])))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn mul_sub(self, factor: Self, term: Self) -> Self {
-        Self(from_fn(|i| self.0[i].mul_add(factor.0[i], -term.0[i])))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
-        Self(from_fn(|i| (-self.0[i]).mul_add(factor.0[i], term.0[i])))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn clamp(self, least: Self, most: Self) -> Self {
-        Self(from_fn(|i| self.0[i].max(least.0[i]).min(most.0[i])))
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -173,5 +173,94 @@ impl Vector for Portable {
     fn pack_float16(self, next: Self) -> Self {
         let narrow = |lane| f16::from_f32(lane).to_bits();
         Self(bytemuck::cast([self.0, next.0].map(|lanes| lanes.map(narrow))))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn least_size(self, other: Self) -> Self {
+        Self(from_fn(|i| self.0[i].abs().min(other.0[i].abs())))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn look_up(table: &[f32; 8], places: &[u8; LANES]) -> Self {
+        Self(places.map(|place| table[usize::from(place) % table.len()]))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn round_to_shorts(self, next: Self) -> Self {
+        Self(bytemuck::cast(
+            [self.0, next.0].map(|lanes| lanes.map(|lane| lane.round_ties_even() as i16)),
+        ))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn from_shorts(shorts: &[i16; LANES]) -> Self {
+        Self(shorts.map(f32::from))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn from_signed_bytes(bytes: &[u8; SHORTS]) -> Self {
+        Self::of_shorts(|i| (bytes[i] as i8).into())
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn pack_bytes(self, next: Self) -> Self {
+        Self(bytemuck::cast([self, next].map(|it| it.shorts().map(|short| short as u8))))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_add(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::wrapping_add)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_sub(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::wrapping_sub)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_mul(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::wrapping_mul)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_mul_high(self, other: Self) -> Self {
+        self.zip_shorts(other, |a, b| ((i32::from(a) * i32::from(b)) >> 16) as i16)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_scale(self, other: Self) -> Self {
+        self.zip_shorts(other, |a, b| ((i32::from(a) * i32::from(b) + (1 << 14)) >> 15) as i16)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_min(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::min)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_max(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::max)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_dot(self, other: Self) -> Self {
+        let product =
+            |i: usize| (i32::from(self.shorts()[i]) * i32::from(other.shorts()[i])) as u32;
+        Self::from_bits(|i| product(2 * i).wrapping_add(product(2 * i + 1)))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_shift_left(self, count: u32) -> Self {
+        Self::of_shorts(|i| self.shorts()[i] << count)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_shift_right(self, count: u32) -> Self {
+        Self::of_shorts(|i| (self.shorts()[i] as u16 >> count) as i16)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_exchange(self, distance: usize) -> Self {
+        Self::of_shorts(|i| self.shorts()[i ^ distance])
     }
 }

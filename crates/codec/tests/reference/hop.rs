@@ -44,36 +44,48 @@ impl Tile {
         let of_recent = f64::from(0.3_f32).min(noise / f64::from(squares(&recent))) as f32;
         let of_residual = f64::from(0.02_f32).min(noise / (energy(&self.residual) / input_energy));
         let size = input_energy.sqrt();
+        let (of_input, of_residual) = (Factor::new(1.0 / size), Factor::new(of_residual / size));
         let paid = each(|i| {
-            let own = times(input[i], 1.0 / size) + times(residual[i], of_residual / size);
+            let own = (residual[i] * of_residual.power)
+                .mul_add(of_residual.rest, of_input.times(input[i]));
             recent[i].mul_add(of_recent, own)
         });
 
         let is_sparse =
             8 * count <= exist && grid::len(256, count) <= grid::len(format.levels, exist);
         let levels = if is_sparse { 256 } else { format.levels };
-        let (scales, divided, divided_energy) = Scales::divide(&paid, &live, format);
-        let mut values = Vec::from_iter((0..LEN).filter(|&i| live[i]).map(|i| divided[i]));
-        values.resize(count.next_multiple_of(16), 0.0);
+        let (scales, divided_energy) = Scales::fit(&paid, &live, format);
+        let gain = (32_000 - 2 * (draw(format.key, u64::MAX) % 256)) as f32 / divided_energy.sqrt();
+        let divided = |i: usize| {
+            paid[i] * scales.columns.inverse(i % SIDE) * (scales.rows.inverse(i / SIDE) * gain)
+        };
+        let mut values = Vec::from_iter(
+            (0..LEN).filter(|&i| live[i]).map(|i| divided(i).round_ties_even() as i16),
+        );
+        values.resize(count.next_multiple_of(32), 0);
         rotation::rotate(&mut values, format.key, false);
-        let (packed, overlap) = grid::quantize(levels, &mut values, divided_energy);
-        let factor = (size * f64::from(divided_energy / overlap)).to_bits();
+        let (packed, overlap) = grid::quantize(levels, &mut values);
+        let factor = (size * f64::from(divided_energy * gain) / f64::from(overlap)).to_bits();
         let code = ((factor + (draw(format.key, u64::MAX) >> 19)) >> 45) - (767 << 7);
         let factor = f64::from_bits((code + (767 << 7)) << 45);
 
         rotation::rotate(&mut values, format.key, true);
-        let mut values = values.into_iter();
-        let shape =
-            each(|i| if live[i] { scales.multiply(values.next().unwrap(), i) } else { 0.0 });
-        self.sent = each(|i| times(shape[i], factor));
+        let mut values = values.into_iter().map(f32::from);
+        let shape = each(|i| {
+            let scale = scales.columns.scale(i % SIDE);
+            if live[i] { values.next().unwrap().mul_add(scale, scale / 1024.0) } else { 0.0 }
+        });
+        let Factor { power, rest } = Factor::new(factor);
+        self.sent = each(|i| shape[i] * power * (scales.rows.scale(i / SIDE) * rest));
         let errors = each(|i| input[i] - self.sent[i]);
-        let relative = each(|i| times(errors[i], 1.0 / size));
+        let relative = each(|i| Factor::new(1.0 / size).times(errors[i]));
         self.residual = each(|i| self.residual[i] + errors[i]);
-        let kept = each(|i| recent[i].mul_add(0.98 - 1.0, self.recent[i]));
-        self.recent = each(|i| half::bf16::from_f32(kept[i] + relative[i]).to_f32());
+        self.recent = each(|i| {
+            if live[i] { in_a_byte(recent[i].mul_add(0.98, relative[i])) } else { self.recent[i] }
+        });
 
         let error = child.map_or(0.0, |it| it.error) + f64::from(squares(&relative)) * size * size;
-        let sent_energy = f64::from(squares(&shape)) * factor * factor;
+        let sent_energy = f64::from(scales.squares(&shape)) * factor * factor;
         let share = ((error / sent_energy).to_bits() + (1 << 47)) >> 48;
         let share = share.saturating_sub(1010 << 4).min(255);
         self.error = f64::from_bits((share + (1010 << 4)) << 48) * sent_energy;
@@ -89,10 +101,28 @@ pub fn count(flags: &[bool]) -> usize {
     flags.iter().filter(|&&flag| flag).count()
 }
 
-/// By two factors that float32 can hold, of which the second is a power of two.
-fn times(value: f32, factor: f64) -> f32 {
-    let power = 2_f64.powi((((factor.to_bits() >> 52) as i32 - 1023) / 2).clamp(-126, 126));
-    value * (factor / power) as f32 * power as f32
+/// Two factors that float32 can hold.
+struct Factor {
+    power: f32,
+    rest: f32,
+}
+
+impl Factor {
+    fn new(factor: f64) -> Self {
+        let exponent = (factor.to_bits() >> 52) as i32 - 1023;
+        let power =
+            2_f64.powi(if exponent.abs() < 100 { 0 } else { (exponent / 2).clamp(-126, 126) });
+        Self { power: power as f32, rest: (factor / power) as f32 }
+    }
+
+    fn times(&self, value: f32) -> f32 {
+        value * self.power * self.rest
+    }
+}
+
+fn in_a_byte(value: f32) -> f32 {
+    let size = ((half::f16::from_f32(value.abs()).to_bits() + 64) / 128).min(127);
+    half::f16::from_bits(size * 128).to_f32().copysign(value)
 }
 
 /// Down each column.
@@ -104,9 +134,15 @@ pub fn column_squares(tile: &[f32]) -> [f32; SIDE] {
     sums
 }
 
+/// Of two rows: the products at `lane`, and at each 16th place after it.
+pub fn products(a: &[f32], b: &[f32], lane: usize) -> f32 {
+    [16, 32, 48].into_iter().fold(a[lane] * b[lane], |sum, i| a[lane + i].mul_add(b[lane + i], sum))
+}
+
 pub fn squares(tile: &[f32]) -> f32 {
-    let sums = column_squares(tile);
-    halves((0..16).map(|i| (sums[i] + sums[i + 16]) + (sums[i + 32] + sums[i + 48])).collect())
+    halves(
+        (0..16).map(|lane| tile.chunks(SIDE).map(|row| products(row, row, lane)).sum()).collect(),
+    )
 }
 
 /// Adds the upper half to the lower until one is left.

@@ -1,102 +1,144 @@
-//! The rotation, as a list of steps. Each is its own inverse, so the list backwards undoes it.
-
-use std::f32::consts::FRAC_1_SQRT_2;
+//! The rotation, as a list of steps. Each is its own transpose, so the list backwards undoes it.
 
 use crate::draw;
 
-/// A vector is 16 neighbouring values.
+/// A vector is 32 neighbouring values.
+type Vector = [i16; 32];
+
 enum Step {
-    /// Of these vectors: the first sign's place in the table, and the size.
-    Signs(Vec<usize>, usize, f32),
-    Hadamard(Vec<usize>),
-    Deal(Vec<usize>),
-    MixLanes(Vec<usize>),
-    Turn([usize; 2], [f32; 2]),
+    /// Of these vectors, with the first vector of the table to use.
+    Quarters(Vec<usize>, usize),
+    /// A Hadamard stage between the members that are so far apart in the list.
+    Stage(Vec<usize>, usize),
+    /// Lane `i` of this vector takes the value of lane `i ^ distance`.
+    Deal(usize, usize),
+    /// Two vectors, with each lane's cosine and sine.
+    Turn([usize; 2], Vec<[i16; 2]>),
+    /// Of this vector, with its first sign's place in the table.
+    Signs(usize, usize),
+    MixLanes(usize),
 }
 
-fn steps(len: usize, key: u64, undoes: bool) -> Vec<Step> {
-    let (mut steps, place) = (Vec::new(), |key, at: usize| draw(key, at as u64) as usize % 1024);
-    if len < 16 {
-        for round in 0..4 {
-            steps.push(Step::Signs((0..len).collect(), place(key, round), 0.25));
-            steps.push(Step::MixLanes((0..len).collect()));
-            let distance = ((1 << round) % len).max(1);
-            let turn = |first| Step::Turn([first, (first + distance) % len], [0.8, 0.6]);
-            steps.extend((0..len).filter(|_| len > 1).map(turn));
-        }
-        return steps;
-    }
-    let (stride, rest) = (len / 16, len % 16);
-    for pass in 0..3 {
-        if pass == 1 && rest > 0 {
-            steps.extend((0..len / 2).map(|i| Step::Turn([i, len - 1 - i], [FRAC_1_SQRT_2; 2])));
-        }
-        for group in 0..if pass == 1 { stride + rest.min(stride) } else { len.div_ceil(16) } {
-            let member = |k| match pass {
-                1 => group + k * stride + if group < stride { 0 } else { rest - rest.min(stride) },
-                _ => (16 * group).min(len - 16) + k,
-            };
-            let members = || Vec::from_iter((0..16).map(member));
-            steps.push(Step::Signs(members(), place(draw(key, pass), group), 0.0625));
-            steps.extend(match (pass, undoes) {
-                // These two commute, but for their rounding.
-                (1, false) => vec![Step::Hadamard(members()), Step::MixLanes(members())],
-                (1, true) => vec![Step::MixLanes(members()), Step::Hadamard(members())],
-                _ => vec![Step::Deal(members())],
-            });
-        }
+fn scale(value: i16, factor: i16) -> i16 {
+    ((i32::from(value) * i32::from(factor) + (1 << 14)) >> 15) as i16
+}
+
+fn angle(place: usize) -> [i16; 2] {
+    let bits = draw(3, place as u64);
+    let tangent = (bits % 1024) as f64 / 1024.0;
+    let sides = [(1.0 - tangent * tangent, 10), (2.0 * tangent, 11)];
+    sides.map(|(side, bit)| {
+        (11_585.0 * side / (1.0 + tangent * tangent)).round() as i16
+            * [1, -1][(bits >> bit) as usize % 2]
+    })
+}
+
+fn short_steps(len: usize, key: u64) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for round in 0..4 {
+        let first = draw(key, round) as usize % 1024;
+        steps
+            .extend((0..len).flat_map(|at| [Step::Signs(at, first + 32 * at), Step::MixLanes(at)]));
+        let distance = ((1 << round) % len).max(1);
+        let turn = |at| Step::Turn([at, (at + distance) % len], vec![[26_214, 19_661]; 32]);
+        steps.extend((0..len).filter(|_| len > 1).map(turn));
     }
     steps
 }
 
-fn stages(vectors: &mut [[f32; 16]], members: &[usize], distances: &[usize]) {
-    for distance in distances {
-        for (k, lane) in (0..256).map(|i| (i / 16, i % 16)).filter(|(k, _)| k & distance == 0) {
-            let [a, b] = [k, k + distance].map(|k| vectors[members[k]][lane]);
-            (vectors[members[k]][lane], vectors[members[k + distance]][lane]) = (a + b, a - b);
+fn steps(len: usize, key: u64) -> Vec<Step> {
+    let (mut steps, groups) = (Vec::new(), len.div_ceil(16));
+    let pace = (len << 16).div_ceil(16 * groups);
+    let passes = if (1..=8).contains(&(len % 16)) { 3 } else { 2 };
+    for (pass, group) in (0..passes).flat_map(|pass| (0..groups).map(move |group| (pass, group))) {
+        let is_far = pass == 1;
+        let member = |k: usize| {
+            if is_far {
+                ((group + k * groups) * pace) >> 16
+            } else {
+                (16 * group).min(len - 16) + k
+            }
+        };
+        let members = Vec::from_iter((0..16).map(member));
+        let bits = draw(draw(key, pass), group as u64) as usize;
+        let stage = |distance| Step::Stage(members.clone(), distance);
+        if is_far {
+            let angles =
+                |pair: usize| (0..32).map(|lane| angle(32 * (bits % 32 + pair) + lane)).collect();
+            steps.extend(
+                (0..8).map(|pair| {
+                    Step::Turn([members[2 * pair], members[2 * pair + 1]], angles(pair))
+                }),
+            );
+        } else {
+            steps.extend([Step::Quarters(members.clone(), bits % 32), stage(1)]);
         }
+        steps.extend([2, 4, 8].map(stage));
+        steps.extend(
+            (0..16)
+                .map(|k| Step::Deal(members[k], if is_far { k % 8 + k / 8 * 16 } else { 2 * k })),
+        );
+        steps.push(Step::Quarters(members.clone(), (bits >> 8) % 32));
+        steps.extend([1, 2, 4, 8].map(stage));
     }
+    steps
 }
 
-pub fn rotate(values: &mut [f32], key: u64, undoes: bool) {
-    let vectors = values.as_chunks_mut::<16>().0;
-    let mut steps = steps(vectors.len(), key, undoes);
+fn mix_lanes(mut vector: Vector) -> Vector {
+    let turns =
+        [[23_170, 23_171], [20_470, 25_587], [23_171, 23_170], [25_170, 20_981], [23_170, 23_171]];
+    for (distance, [cosine, sine]) in [1, 2, 4, 8, 16].into_iter().zip(turns) {
+        vector = std::array::from_fn(|lane| {
+            let cosine = if lane & distance == 0 { cosine } else { -cosine };
+            scale(vector[lane], cosine) + scale(vector[lane ^ distance], sine)
+        });
+    }
+    vector
+}
+
+/// The arithmetic is checked, so a test also shows that nothing overflows.
+pub fn rotate(values: &mut [i16], key: u64, undoes: bool) {
+    let vectors: &mut [Vector] = values.as_chunks_mut().0;
+    let len = vectors.len();
+    let mut steps = if len < 16 { short_steps(len, key) } else { steps(len, key) };
     if undoes {
         steps.reverse();
     }
     for step in steps {
         match step {
-            Step::Signs(members, first, size) => {
-                for i in 0..16 * members.len() {
-                    let is_negative = draw(0, (first + i) as u64) & 1 == 1;
-                    vectors[members[i / 16]][i % 16] *= if is_negative { -size } else { size };
+            Step::Quarters(members, first) => {
+                for i in 0..512 {
+                    let quarter =
+                        [8191, 8193, -8191, -8193][draw(2, (32 * first + i) as u64) as usize % 4];
+                    let value = &mut vectors[members[i / 32]][i % 32];
+                    *value = scale(*value, quarter);
                 }
             }
-            Step::Hadamard(members) => stages(vectors, &members, &[1, 2, 4, 8]),
-            Step::Deal(members) => {
-                stages(vectors, &members, &[1, 2, 4, 8]);
-                for (k, &at) in members.iter().enumerate() {
-                    vectors[at] = std::array::from_fn(|lane| vectors[at][lane ^ k]);
-                }
-                stages(vectors, &members, &[4, 8, 1, 2]);
-            }
-            Step::MixLanes(members) => {
-                for (distance, weight) in [(1, 1.0), (2, 0.8), (4, 1.0), (8, 1.199_593_4_f32)] {
-                    for old in members.iter().map(|&at| (at, vectors[at])).collect::<Vec<_>>() {
-                        vectors[old.0] = std::array::from_fn(|lane| {
-                            let weight = if lane & distance == 0 { weight } else { -weight };
-                            old.1[lane].mul_add(weight, old.1[lane ^ distance])
-                        });
-                    }
+            Step::Stage(members, distance) => {
+                for (k, lane) in
+                    (0..512).map(|i| (i / 32, i % 32)).filter(|(k, _)| k & distance == 0)
+                {
+                    let [first, second] = [members[k], members[k + distance]];
+                    let [a, b] = [vectors[first][lane], vectors[second][lane]];
+                    (vectors[first][lane], vectors[second][lane]) = (a + b, a - b);
                 }
             }
-            Step::Turn([first, second], [cosine, sine]) => {
-                for lane in 0..16 {
+            Step::Deal(at, distance) => {
+                vectors[at] = std::array::from_fn(|lane| vectors[at][lane ^ distance])
+            }
+            Step::Turn([first, second], angles) => {
+                for (lane, [cosine, sine]) in angles.into_iter().enumerate() {
                     let (a, b) = (vectors[first][lane], vectors[second][lane]);
-                    vectors[first][lane] = a.mul_add(cosine, b * sine);
-                    vectors[second][lane] = a.mul_add(sine, -(b * cosine));
+                    vectors[first][lane] = scale(a, cosine) + scale(b, sine);
+                    vectors[second][lane] = scale(a, sine) - scale(b, cosine);
                 }
             }
+            Step::Signs(at, first) => {
+                for lane in 0..32 {
+                    vectors[at][lane] *= [1, -1][draw(0, (first + lane) as u64) as usize % 2];
+                }
+            }
+            Step::MixLanes(at) => vectors[at] = mix_lanes(vectors[at]),
         }
     }
 }

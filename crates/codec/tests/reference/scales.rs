@@ -1,11 +1,11 @@
 //! A tile's row and column scales.
 
 use crate::SIDE;
-use crate::hop::{Format, column_squares, count, each, squares};
+use crate::hop::{Format, column_squares, count, each, halves, products, squares};
 
 /// The columns' scales, or the rows'.
 #[derive(Clone)]
-struct Side {
+pub struct Side {
     ladder: usize,
     rungs: [usize; SIDE],
     /// Those that are sent, and the bits of each.
@@ -48,53 +48,65 @@ impl Side {
         Self { ladder, rungs, ..self.clone() }
     }
 
-    fn scale(&self, at: usize) -> f32 {
+    pub fn scale(&self, at: usize) -> f32 {
         (-halvings(self.ladder, self.rungs[at] as f64)).exp2() as f32
     }
 
-    fn inverse(&self, at: usize) -> f32 {
+    pub fn inverse(&self, at: usize) -> f32 {
         halvings(self.ladder, self.rungs[at] as f64).exp2() as f32
     }
 }
 
 pub struct Scales {
-    columns: Side,
-    rows: Side,
+    pub columns: Side,
+    pub rows: Side,
 }
 
 impl Scales {
-    /// Also gives the divided tile, and its energy.
-    pub fn divide(tile: &[f32], live: &[bool], format: &Format) -> (Self, Vec<f32>, f32) {
+    /// Also gives the energy of the divided tile.
+    pub fn fit(tile: &[f32], live: &[bool], format: &Format) -> (Self, f32) {
         let side = |bits, line| Side::even(live, &format.exists, bits, line);
         let even =
             Self { columns: side(format.column_bits, |i| i % SIDE), rows: side(3, |i| i / SIDE) };
-        let fitted = even.columns.fitted(column_squares(tile));
+        let sums = column_squares(tile);
+        let total = halves(
+            (0..16).map(|i| (sums[i] + sums[i + 16]) + (sums[i + 32] + sums[i + 48])).collect(),
+        );
+        let fitted = even.columns.fitted(sums);
         for shorter in 0..if format.column_bits == 2 { 3 } else { 1 } {
             let columns = Side { ladder: fitted.ladder.saturating_sub(shorter), ..fitted.clone() };
             let across = each(|i| tile[i] * columns.inverse(i % SIDE));
             let energies: [f32; SIDE] =
                 std::array::from_fn(|row| squares(&across[SIDE * row..][..SIDE]));
             let rows = even.rows.fitted(energies);
-            let energy =
-                (0..SIDE).map(|row| energies[row] * rows.inverse(row) * rows.inverse(row)).sum();
-            let divided = each(|i| across[i] * rows.inverse(i / SIDE));
+            let inverses: [f32; SIDE] = std::array::from_fn(|row| rows.inverse(row));
+            let once: [f32; SIDE] = std::array::from_fn(|row| energies[row] * inverses[row]);
+            let energy = halves((0..16).map(|lane| products(&once, &inverses, lane)).collect());
             let scales = Self { columns, rows };
 
             let live_rows = live.chunks(SIDE).filter(|row| row.contains(&true)).count();
             let live_columns =
                 (0..SIDE).filter(|&at| live[at..].iter().step_by(SIDE).any(|&it| it));
             let is_scattered = count(live) != live_rows * live_columns.count();
-            let gain =
-                squares(&each(|i| scales.multiply(f32::from(live[i]), i))) / count(live) as f32;
-            if !(is_scattered || format.column_bits == 2) || energy * gain <= 1.1 * squares(tile) {
-                return (scales, divided, energy);
+            let gain = scales
+                .squares(&each(|i| f32::from(live[i]) * scales.columns.scale(i % SIDE)))
+                / count(live) as f32;
+            if !(is_scattered || format.column_bits == 2) || energy * gain <= 1.1 * total {
+                return (scales, energy);
             }
         }
-        (even, tile.to_vec(), squares(tile))
+        (even, total)
     }
 
-    pub fn multiply(&self, value: f32, at: usize) -> f32 {
-        value * self.columns.scale(at % SIDE) * self.rows.scale(at / SIDE)
+    /// Of a tile that is yet to be multiplied by its rows' scales.
+    pub fn squares(&self, tile: &[f32]) -> f32 {
+        let lane = |lane| {
+            let rows = tile.chunks(SIDE).enumerate();
+            rows.fold(0.0, |sum, (at, row)| {
+                products(row, row, lane).mul_add(self.rows.scale(at).powi(2), sum)
+            })
+        };
+        halves((0..16).map(lane).collect())
     }
 
     pub fn bytes(&self) -> Vec<u8> {

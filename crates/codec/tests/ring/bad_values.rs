@@ -61,7 +61,7 @@ fn the_checksum_sees_any_changed_bit_and_any_moved_value() {
     ring.gaussian_step(1.0);
     let (residual, recent) = (&ring.residuals[0], &ring.recents[0]);
     let intact = ring.codec.checksum_of(0..2, residual, recent);
-    let notices = |change: &dyn Fn(&mut [f32], &mut [u16])| {
+    let notices = |change: &dyn Fn(&mut [f32], &mut [u8])| {
         let (mut residual, mut recent) = (residual.clone(), recent.clone());
         change(&mut residual, &mut recent);
         ring.codec.checksum_of(0..2, &residual, &recent) != intact
@@ -70,7 +70,7 @@ fn the_checksum_sees_any_changed_bit_and_any_moved_value() {
     for place in 0..512 {
         for bit in 0..32 {
             assert!(notices(&|it, _| it[place] = f32::from_bits(it[place].to_bits() ^ 1 << bit)));
-            assert!(notices(&|_, it| it[place] ^= 1 << (bit % 16)));
+            assert!(notices(&|_, it| it[place] ^= 1 << (bit % 8)));
         }
         assert!((0..place).all(|other| notices(&|it, _| it.swap(place, other))));
     }

@@ -12,7 +12,7 @@ fn result_len(shape: &[usize]) -> usize {
 #[test]
 fn short_tensors_and_tails_cost_few_bytes() {
     let lens = [0, 1, 8, 9, 64, 128, 256, 257, 4096, 4097].map(|values| result_len(&[values]));
-    assert_eq!(lens, [0, 4, 32, 7, 19, 37, 70, 74, 1052, 1059]);
+    assert_eq!(lens, [0, 4, 32, 11, 19, 37, 70, 78, 1052, 1063]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn damage_in_any_kind_of_tile_fails_the_check() {
     for (gradient, is_flush) in kinds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let source = |tensor| gradient.map(|all| all[layout.tensor_values(tensor)].into());
         let gradients = Vec::from_iter(layout.tensors_in(blocks.clone()).map(source));
-        let mut passes = |residual: &[f32], recent: &[u16]| {
+        let mut passes = |residual: &[f32], recent: &[u8]| {
             match is_flush {
                 true => codec.begin_flush(),
                 false => codec.begin(),
@@ -52,7 +52,7 @@ fn damage_in_any_kind_of_tile_fails_the_check() {
             }
         }
         for place in layout.tensor_values(11).step_by(13) {
-            for value in [recent[place] ^ 1 << (place % 16), u16::MAX] {
+            for value in [recent[place] ^ 1 << (place % 8), u8::MAX] {
                 let mut damaged = recent.clone();
                 damaged[place] = value;
                 assert!(!passes(&intact, &damaged), "{value} at {place}");

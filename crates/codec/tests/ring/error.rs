@@ -107,10 +107,10 @@ fn every_grid_has_the_noise_of_its_levels_on_tiles_of_any_length_or_look() {
         let levels = format!("2,{levels},8,8,8,8");
         let settings =
             tuned(2, &[("levels", &levels), ("feedback", "0"), ("row_column_scales", "off")]);
-        for vectors in (8..40).chain([63, 64, 65, 100, 129, 200, 255, 256]) {
+        for vectors in 4..=128 {
             for look in looks {
                 let mut ring =
-                    Ring::new(Tree::flat(1, 2), vec![tensor(&[16 * vectors])], settings.clone());
+                    Ring::new(Tree::flat(1, 2), vec![tensor(&[32 * vectors])], settings.clone());
                 let error = |_| {
                     let gradients = ring.gradients(|_, at| look(at));
                     energy(&ring.errors(&gradients)) / energy(&gradients[0])

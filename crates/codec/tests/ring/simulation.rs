@@ -125,7 +125,7 @@ pub fn decode(codec: &Codec, step: u64, result: &[u8]) -> Vec<f32> {
 pub struct Ring {
     pub codec: Codec,
     pub residuals: Vec<Vec<f32>>,
-    pub recents: Vec<Vec<u16>>,
+    pub recents: Vec<Vec<u8>>,
     /// In bytes, of the last step.
     pub result_len: usize,
     tree: Tree,
@@ -186,7 +186,7 @@ impl Ring {
         let owner = self.tree.workers() - 1;
         let mut inboxes = vec![Vec::<(u32, i8, Vec<u8>)>::new(); owner + 2];
         let mut staged = vec![unwritten(&self.codec); owner + 1];
-        let mut recents = vec![vec![u16::MAX; layout.buffer_len()]; owner + 1];
+        let mut recents = vec![vec![u8::MAX; layout.buffer_len()]; owner + 1];
         for worker in 0..=owner {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);

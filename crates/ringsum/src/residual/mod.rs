@@ -34,14 +34,14 @@ use ringsum_protocol::encoding::digest;
 
 /// Enough for any usual chunk. They are never written, and so take no memory.
 static ZEROS: LazyLock<Vec<f32>> = LazyLock::new(|| vec![0.0; 1 << 22]);
-/// Of one version: the residual in float32, and the second account in bfloat16.
-const BYTES_PER_VALUE: usize = size_of::<f32>() + size_of::<u16>();
+/// Of one version: the residual in float32, and the second account in a byte.
+const BYTES_PER_VALUE: usize = size_of::<f32>() + size_of::<u8>();
 
 /// What the codec feeds back for some values.
 pub struct Accounts<'a> {
     pub residual: Cow<'a, [f32]>,
     /// The same errors, each in units of its own step. Conservation does not depend on it.
-    pub recent: Cow<'a, [u16]>,
+    pub recent: Cow<'a, [u8]>,
 }
 
 impl Accounts<'_> {
@@ -237,13 +237,13 @@ impl Residual {
     }
 
     /// Both accounts of some `values` in a piece of the current version.
-    fn part_of(&self, piece: &Piece, values: Range<usize>) -> (&[f32], &[u16]) {
+    fn part_of(&self, piece: &Piece, values: Range<usize>) -> (&[f32], &[u8]) {
         let slot = &self.slots[if piece.is_borrowed { self.spare() } else { 1 - self.spare() }];
         // SAFETY: the current version's values are written only through `&mut self`.
         unsafe { slot.accounts(values) }
     }
 
-    /// The residual alone. The range must start and end at even places, as every block does.
+    /// The residual alone. The range must start and end at multiples of 4, as every block does.
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
         self.account(range, |(residual, _)| residual)
     }
@@ -251,7 +251,7 @@ impl Residual {
     fn account<'a, T: Pod>(
         &'a self,
         range: Range<usize>,
-        pick: impl Fn((&'a [f32], &'a [u16])) -> &'a [T],
+        pick: impl Fn((&'a [f32], &'a [u8])) -> &'a [T],
     ) -> Cow<'a, [T]> {
         let Some(slot) = self.live(self.epoch) else { return zeros(range.len()) };
         let part = |piece: &Piece| {
@@ -299,7 +299,7 @@ impl Residual {
     }
 
     /// A chunk's accounts, unread, and the checksum that they must have, if it was staged as one.
-    pub fn unchecked_accounts(&self, chunk: Range<usize>) -> Option<(&[f32], &[u16], u64)> {
+    pub fn unchecked_accounts(&self, chunk: Range<usize>) -> Option<(&[f32], &[u8], u64)> {
         let pieces = self.unchanged()?.pieces();
         let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
         let (residual, recent) = self.part_of(piece, chunk);
@@ -332,7 +332,7 @@ impl Residual {
     /// # Safety
     /// Nobody else may have this chunk's.
     #[expect(clippy::mut_from_ref)]
-    pub unsafe fn staged(&self, chunk: Range<usize>) -> (&mut [f32], &mut [u16]) {
+    pub unsafe fn staged(&self, chunk: Range<usize>) -> (&mut [f32], &mut [u8]) {
         let file = self.spare() ^ usize::from(self.is_borrowed(chunk.clone()));
         // SAFETY: the caller's promise, and these values are no part of the current version.
         unsafe { self.slots[file].accounts_mut(chunk) }

@@ -172,7 +172,7 @@ impl Slot {
     ///
     /// # Safety
     /// Nobody may write to them while the slices live.
-    pub unsafe fn accounts(&self, values: Range<usize>) -> (&[f32], &[u16]) {
+    pub unsafe fn accounts(&self, values: Range<usize>) -> (&[f32], &[u8]) {
         let recent = self.home.recent_of(&values);
         // SAFETY: the caller's promise.
         unsafe { (self.floats.slice(values), bytemuck::cast_slice(self.floats.slice(recent))) }
@@ -181,7 +181,7 @@ impl Slot {
     /// # Safety
     /// Nobody else may use these values while the slices live.
     #[expect(clippy::mut_from_ref)]
-    pub unsafe fn accounts_mut(&self, values: Range<usize>) -> (&mut [f32], &mut [u16]) {
+    pub unsafe fn accounts_mut(&self, values: Range<usize>) -> (&mut [f32], &mut [u8]) {
         let (floats, recent) = (&self.floats, self.home.recent_of(&values));
         // SAFETY: the caller's promise, and the two parts are disjoint.
         unsafe { (floats.slice_mut(values), bytemuck::cast_slice_mut(floats.slice_mut(recent))) }
@@ -311,11 +311,11 @@ impl Slot {
 }
 
 impl Home {
-    /// The floats that hold the second account of these values, at two to a float.
+    /// The floats that hold the second account of these values, at four to a float.
     fn recent_of(&self, values: &Range<usize>) -> Range<usize> {
-        assert!(values.start.is_multiple_of(2) && values.end.is_multiple_of(2));
+        assert!(values.start.is_multiple_of(4) && values.end.is_multiple_of(4));
         let start = self.values.next_multiple_of(CACHE_LINE_FLOATS);
-        start + values.start / 2..start + values.end / 2
+        start + values.start / 4..start + values.end / 4
     }
 
     /// The list has the number of crossings, and room for one at each block.

@@ -82,7 +82,6 @@ impl Sharing {
         let checksum = job.checksum?;
         let other = self.holder(codec, regions, &job.blocks)?;
         let floats = |values: &[f32]| span(regions, bytemuck::cast_slice::<_, u8>(values));
-        let halves = |values: &[u16]| span(regions, bytemuck::cast_slice::<_, u8>(values));
         let gradient = |source: &Option<Source>| match source {
             Some(it) => Some(Some((span(regions, it.bytes)?, it.dtype, it.factor))),
             None => Some(None),
@@ -97,10 +96,10 @@ impl Sharing {
                 .map(|it| (it.sender, it.extra_bits, Bytes::new(it.bytes)))
                 .collect(),
             residual: floats(job.residual)?,
-            recent: halves(job.recent)?,
+            recent: span(regions, job.recent)?,
             checksum,
             staged: floats(job.staged)?,
-            staged_recent: halves(job.staged_recent)?,
+            staged_recent: span(regions, job.staged_recent)?,
             sender: job.sender,
             extra_bits: job.extra_bits,
         });

@@ -88,8 +88,8 @@ struct Stripe {
     residual: MmapMut,
     staged: MmapMut,
     sums: MmapMut,
-    /// Of each chunk.
-    results: Vec<Vec<u8>>,
+    /// Of each chunk: the last, and the first.
+    results: Vec<[Vec<u8>; 2]>,
     /// Current and staged.
     recent: [MmapMut; 2],
     /// Of each chunk's residual.
@@ -117,7 +117,7 @@ impl Worker {
             sums: buffer(bytes),
             checksums: vec![0; blocks.len().div_ceil(chunk_blocks)],
             recent: [(); 2].map(|()| buffer(bytes / 4)),
-            results: vec![Vec::new(); blocks.len().div_ceil(chunk_blocks)],
+            results: vec![Default::default(); blocks.len().div_ceil(chunk_blocks)],
         }
     }
 
@@ -135,22 +135,25 @@ impl Worker {
         stripe.staged.copy_from_slice(&stripe.residual);
     }
 
-    /// The children's messages are real ones: the last step's result.
+    /// The children's messages are real ones: the first step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
-        let (mut received, [recent, staged_recent]) = (Vec::new(), &mut stripe.recent);
+        let [recent, staged_recent] = &mut stripe.recent;
         let chunks = self.places(&stripe.chunks).zip(&mut stripe.results);
-        for (([blocks, values], result), checksum) in chunks.zip(&mut stripe.checksums) {
+        for (([blocks, values], [result, received]), checksum) in chunks.zip(&mut stripe.checksums)
+        {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
             let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
-            result.clone_into(&mut received);
+            if step == 1 {
+                result.clone_into(received);
+            }
             result.resize(self.codec.layout().result_len(blocks.clone()), 0);
             let job = Encode {
                 step,
                 blocks,
                 gradients: &gradients,
                 children: &vec![
-                    Message { sender: OWNER, extra_bits: 0, bytes: &received };
+                    Message { sender: OWNER, extra_bits: 0, bytes: received };
                     self.children
                 ],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
@@ -172,7 +175,7 @@ impl Worker {
     }
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {
-        for ([blocks, values], result) in self.places(&stripe.chunks).zip(&stripe.results) {
+        for ([blocks, values], [result, _]) in self.places(&stripe.chunks).zip(&stripe.results) {
             let (dtype, size) = (self.dtype, self.dtype.size());
             let mut sums = &mut stripe.sums[values.start * size..];
             let findings = self.codec.decode(step, blocks, result, |Place { values, .. }| {

@@ -4,15 +4,13 @@
 //! a sign, and the next seven bits of a float16 below 2. So its sizes reach from 2^-17 to 1.875, and
 //! are rounded by about 3%.
 
-use bytemuck::Zeroable;
-
 use crate::checksum::Checksum;
-use crate::dtype::Dtype::{Float16, Float32};
+use crate::dtype::Dtype::Float32;
 use crate::energy::Total;
 use crate::layout::Run;
-use crate::memory::{Row, get, only, read_bytes, read_row, set, stream_bytes, stream_row};
-use crate::simd::{Kernel, Line, Vector, inlined, unrolled};
-use crate::tiling::{ACROSS, SIDE, Tile, Window};
+use crate::memory::{Row, read_bytes, read_row, stream_bytes, stream_row};
+use crate::simd::{Kernel, Vector, inlined, unrolled};
+use crate::tiling::{ACROSS, Window};
 
 /// The bits of a float16's fraction that `recent` lacks.
 const DROPPED_BITS: u32 = 7;
@@ -24,55 +22,26 @@ pub struct Accounts<B> {
     pub recent: B,
 }
 
-/// One tile of both.
-#[derive(Zeroable)]
-pub struct Balances {
-    pub residual: Tile,
-    /// As float16.
-    recent: [[Line; 2]; SIDE],
-}
-
-impl Balances {
-    #[inline(always)]
-    pub fn recent<V: Vector>(&self, row: usize) -> Row<V> {
-        let mut values = [V::splat(0.0); ACROSS];
-        Float16.widen::<V, ACROSS>(
-            bytemuck::cast_slice(&self.recent[row]),
-            inlined!(|i: usize, vector| values[i] = vector),
-        );
-        values
-    }
-}
-
-/// What a pass over one tile has found.
-pub struct Reading {
-    pub checksum: u64,
-    pub residual_energy: f64,
-    /// Only of accounts that were read.
-    pub recent_energy: f32,
-}
-
 impl Accounts<&[u8]> {
     pub const ZEROS: Self = Self { residual: &[], recent: &[] };
 
     #[inline(always)]
-    pub fn read<V: Vector>(self, run: &Run, window: Window, to: &mut Balances) -> Reading {
+    pub fn row<V: Vector>(self, window: Window, row: usize) -> Balance<V> {
+        Balance {
+            residual: read_row(Float32, self.residual, window.row(row)),
+            recent: read_bytes(self.recent, window.packed().row(row)),
+        }
+    }
+
+    /// Takes the checksum and the energy of a tile.
+    #[inline(always)]
+    pub fn survey<V: Vector>(self, run: &Run, window: Window) -> Reading {
         V::call(inlined!(move || {
-            let (mut totals, mut squares) = (Totals::<V>::new(), Total::<V>::new());
+            let mut totals = Totals::<V>::new();
             for row in 0..window.height {
-                let residual = read_row(Float32, self.residual, window.row(row));
-                let bytes: V = read_bytes(self.recent, window.packed().row(row));
-                totals.add(residual, bytes);
-                set(&mut to.residual, row, residual);
-                let halves: [_; 2] = bytemuck::cast(bytes.to_words());
-                unrolled!(|i in 0, 1| {
-                    // The sign has spread to the exponent's top bit too.
-                    let shifted = V::from_signed_bytes(&halves[i]).short_shift_left(DROPPED_BITS);
-                    to.recent[row][i].0 = shifted.and(V::splat_short(!0x4000)).to_array();
-                });
-                squares.add(to.recent(row));
+                totals.add(self.row(window, row));
             }
-            Reading { recent_energy: squares.get(), ..totals.finish(run, window, to) }
+            totals.finish(run, window, self.residual)
         }))
     }
 }
@@ -82,24 +51,30 @@ impl Accounts<&mut [u8]> {
         Accounts { residual: self.residual, recent: self.recent }
     }
 
-    /// Makes both zero, whose checksum is zero too.
     #[inline(always)]
-    pub fn clear<V: Vector>(&mut self, window: Window) {
-        for row in 0..window.height {
-            stream_row(Float32, self.residual, window.row(row), [V::splat(0.0); ACROSS]);
-            stream_bytes(self.recent, window.packed().row(row), V::splat(0.0));
-        }
+    pub fn write<V: Vector>(&mut self, window: Window, row: usize, balance: Balance<V>) {
+        stream_row(Float32, self.residual, window.row(row), balance.residual);
+        stream_bytes(self.recent, window.packed().row(row), balance.recent);
+    }
+}
+
+/// One row of both accounts.
+#[derive(Clone, Copy)]
+pub struct Balance<V> {
+    pub residual: Row<V>,
+    recent: V,
+}
+
+impl<V: Vector> Balance<V> {
+    /// Its checksum is zero too.
+    #[inline(always)]
+    pub fn zero() -> Self {
+        Self { residual: [V::splat(0.0); ACROSS], recent: V::splat(0.0) }
     }
 
-    /// Stages one row of a tile. The `balances` keep its residual, for [`Totals::finish`].
+    /// Rounds `recent`.
     #[inline(always)]
-    pub fn write<V: Vector>(
-        &mut self,
-        (window, row): (Window, usize),
-        [residual, recent]: [Row<V>; 2],
-        balances: &mut Balances,
-        totals: &mut Totals<V>,
-    ) {
+    pub fn new(residual: Row<V>, [a, b, c, d]: Row<V>) -> Self {
         let narrow = inlined!(|halves: V| {
             let size = halves
                 .and(V::splat_short(0x7fff))
@@ -107,37 +82,28 @@ impl Accounts<&mut [u8]> {
             let size = size.short_shift_right(DROPPED_BITS).short_min(V::splat_short(0x7f));
             size.or(halves.short_shift_right(8).and(V::splat_short(0x80)))
         });
-        let [a, b, c, d] = recent;
-        let bytes = narrow(a.pack_float16(b)).pack_bytes(narrow(c.pack_float16(d)));
-        totals.add(residual, bytes);
-        set(&mut balances.residual, row, residual);
-        stream_row(Float32, self.residual, window.row(row), residual);
-        stream_bytes(self.recent, window.packed().row(row), bytes);
+        Self { residual, recent: narrow(a.pack_float16(b)).pack_bytes(narrow(c.pack_float16(d))) }
     }
 
-    /// Stages the `balances`, with `recent` only where `keeps` has a bit for the row.
     #[inline(always)]
-    pub fn write_all<V: Vector>(
-        &mut self,
-        run: &Run,
-        window: Window,
-        balances: &mut Balances,
-        keeps: &[u64; SIDE],
-    ) -> Reading {
-        V::call(inlined!(move || {
-            let mut totals = Totals::<V>::new();
-            for row in 0..window.height {
-                let recent = only(balances.recent(row), keeps[row]);
-                self.write(
-                    (window, row),
-                    [get(&balances.residual, row), recent],
-                    balances,
-                    &mut totals,
-                );
-            }
-            totals.finish(run, window, balances)
-        }))
+    pub fn recent(self) -> Row<V> {
+        let (bytes, mut values): ([_; 2], _) =
+            (bytemuck::cast(self.recent.to_words()), self.residual);
+        unrolled!(|i in 0, 1| {
+            // The sign has spread to the exponent's top bit too.
+            let shifted = V::from_signed_bytes(&bytes[i]).short_shift_left(DROPPED_BITS);
+            let [low, high] = bytemuck::cast(shifted.and(V::splat_short(!0x4000)).to_words());
+            [values[2 * i], values[2 * i + 1]] = [V::from_float16(&low), V::from_float16(&high)];
+        });
+        values
     }
+}
+
+/// What a pass over one tile has found.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub checksum: u64,
+    pub residual_energy: f64,
 }
 
 /// Of the rows of a tile so far.
@@ -154,34 +120,35 @@ impl<V: Vector> Totals<V> {
     }
 
     #[inline(always)]
-    fn add(&mut self, residual: Row<V>, recent: V) {
+    pub fn add(&mut self, Balance { residual, recent }: Balance<V>) {
         self.residual.add(residual);
         self.recent.add([recent]);
         self.squares.add(residual);
     }
 
+    /// The rows must lie in the run's `residual` too.
     #[inline(always)]
-    pub fn finish(self, run: &Run, window: Window, balances: &Balances) -> Reading {
+    pub fn finish(self, run: &Run, window: Window, residual: &[u8]) -> Reading {
         let number = 2 * run.place_of(&window);
+        let row = inlined!(move |row| read_row(Float32, residual, window.row(row)));
         Reading {
             checksum: self.residual.finish(number).wrapping_add(self.recent.finish(number + 1)),
-            residual_energy: self.squares.energy_of(&balances.residual[..ACROSS * window.height]),
-            recent_energy: 0.0,
+            residual_energy: self.squares.energy_of(window.height, row),
         }
     }
 }
 
 /// The checksum of one run's accounts.
-pub struct ChecksumOf<'a>(pub &'a Run, pub Accounts<&'a [u8]>, pub &'a mut Balances);
+pub struct ChecksumOf<'a>(pub &'a Run, pub Accounts<&'a [u8]>);
 
 impl Kernel for ChecksumOf<'_> {
     type Output = u64;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> u64 {
-        let (Self(run, accounts, balances), mut sum) = (self, 0_u64);
+        let (Self(run, accounts), mut sum) = (self, 0_u64);
         for window in run.windows() {
-            sum = sum.wrapping_add(accounts.read::<V>(run, window, balances).checksum);
+            sum = sum.wrapping_add(accounts.survey::<V>(run, window).checksum);
         }
         sum
     }

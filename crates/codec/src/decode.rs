@@ -6,14 +6,14 @@ use bytemuck::Zeroable;
 
 use crate::dtype::Dtype::Float32;
 use crate::energy::Total;
+use crate::frame::Frame;
 use crate::layout::{Layout, Run};
-use crate::mask::Mask;
+use crate::mask::{Gathered, Mask};
 use crate::measure::{Findings, Measure};
-use crate::memory::{Ahead, Sink, read_row, set};
+use crate::memory::{Ahead, Sink, read_row};
 use crate::message::Reader;
 use crate::simd::{self, Kernel, Level, Vector, inlined};
 use crate::sketch::Sketches;
-use crate::tile::Work;
 use crate::tiling::{ACROSS, Tiling};
 
 /// Some values of a tensor, whose sums are about to be decoded.
@@ -31,7 +31,7 @@ pub fn decode<'a>(
     mut reader: Reader<'_>,
     mut sinks: impl FnMut(&Run, &Reader<'_>) -> Sink<'a>,
 ) -> Findings {
-    let (mut findings, work) = (Findings::default(), &mut Work::zeroed());
+    let (mut findings, shorts) = (Findings::default(), &mut Gathered::zeroed());
     for run in layout.runs(blocks) {
         reader.begin_run(&run);
         let sink = sinks(&run, &reader);
@@ -41,9 +41,9 @@ pub fn decode<'a>(
                 sink.bytes.fill(0);
                 0.0
             }
-            None => simd::run(level, Floats(run.values.len(), reader.plain, sink, work)),
+            None => simd::run(level, Floats(run.values.len(), reader.plain, sink)),
             Some(_) => {
-                simd::run(level, Tiles(&run, &mut reader, sink, work, &mut findings.sketches))
+                simd::run(level, Tiles(&run, &mut reader, sink, shorts, &mut findings.sketches))
             }
         };
         findings.tensors.push((
@@ -56,14 +56,14 @@ pub fn decode<'a>(
 }
 
 /// Delivers a compressed run, and gives its energy.
-struct Tiles<'a, 'b>(&'a Run, &'a mut Reader<'b>, Sink<'a>, &'a mut Work, &'a mut Sketches);
+struct Tiles<'a, 'b>(&'a Run, &'a mut Reader<'b>, Sink<'a>, &'a mut Gathered, &'a mut Sketches);
 
 impl Kernel for Tiles<'_, '_> {
     type Output = f64;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let Self(run, reader, mut sink, work, sketches) = self;
+        let Self(run, reader, mut sink, shorts, sketches) = self;
         let (mut full, mut energy, mut nothing) = (Mask::EMPTY, 0.0, Ahead::NOTHING);
         for window in run.windows() {
             full.fill(&window);
@@ -73,9 +73,17 @@ impl Kernel for Tiles<'_, '_> {
                 }
                 continue;
             };
-            let sizes = codec.unpack::<V>(bytes, &mut work.shorts);
-            let write = inlined!(|row, sums| sink.write::<V>(window.row(row), sums));
-            let sent = codec.expand(&sizes, window.height, (&mut work.shorts, &mut nothing), write);
+            let sizes = &codec.unpack::<V>(bytes, shorts, &mut nothing);
+            let (shorts, mut sink) = (&*shorts, Sink { bytes: sink.bytes, ..sink });
+            let sent = Frame::run::<V, _, _>(
+                window,
+                codec.mask,
+                [sizes.factor],
+                inlined!(move |frame: Frame| {
+                    let write = inlined!(|row, sums| sink.write::<V>(frame.window.row(row), sums));
+                    sizes.expand((frame, frame.window.height), shorts, write)
+                }),
+            );
             sketches.note_noise(sent * codec.noise(), sizes.codes.spread::<V>(codec.mask).into());
             energy += sent;
         }
@@ -84,23 +92,23 @@ impl Kernel for Tiles<'_, '_> {
 }
 
 /// Delivers so many float32 values, and gives their energy.
-struct Floats<'a>(usize, &'a [u8], Sink<'a>, &'a mut Work);
+struct Floats<'a>(usize, &'a [u8], Sink<'a>);
 
 impl Kernel for Floats<'_> {
     type Output = f64;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let (Self(values, bytes, mut sink, work), mut energy) = (self, 0.0);
+        let (Self(values, bytes, mut sink), mut energy) = (self, 0.0);
         for window in Tiling::PLAIN.windows(values) {
             let mut squares = Total::<V>::new();
+            let rows = inlined!(|row| read_row(Float32, bytes, window.row(row)));
             for row in 0..window.height {
-                let sums = read_row(Float32, bytes, window.row(row));
+                let sums = rows(row);
                 squares.add(sums);
-                set(&mut work.tile, row, sums);
                 sink.write(window.row(row), sums);
             }
-            energy += squares.energy_of(&work.tile[..ACROSS * window.height]);
+            energy += squares.energy_of(window.height, rows);
         }
         energy
     }

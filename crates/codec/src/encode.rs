@@ -7,7 +7,7 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::accounts::{Accounts, Balances, ChecksumOf};
+use crate::accounts::{Accounts, ChecksumOf};
 use crate::hop::Hop;
 use crate::job::{Job, Outcome, Scratch, Sketcher};
 use crate::layout::{Layout, Run};
@@ -225,10 +225,9 @@ pub fn checksum_of(
     residual: &[f32],
     recent: &[u8],
 ) -> u64 {
-    let (origin, balances) = (layout.values(blocks.clone()).start, &mut Balances::zeroed());
-    let of_run = |run: Run| {
-        simd::run(level, ChecksumOf(&run, accounts(&run, origin, residual, recent), balances))
-    };
+    let origin = layout.values(blocks.clone()).start;
+    let of_run =
+        |run: Run| simd::run(level, ChecksumOf(&run, accounts(&run, origin, residual, recent)));
     layout.runs(blocks).map(of_run).fold(0, u64::wrapping_add)
 }
 

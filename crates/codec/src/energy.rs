@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use crate::memory::{Row, get, times};
-use crate::simd::{LANES, Line, Vector, inlined, rarely};
-use crate::tiling::ACROSS;
+use crate::memory::{Row, times, to_floats};
+use crate::simd::{LANES, Vector, fence, inlined, rarely};
 
 /// Energies that float32 adds up accurately.
 const ORDINARY: Range<f64> = power_of_two(-80)..power_of_two(127);
@@ -44,16 +43,22 @@ impl<V: Vector> Total<V> {
         self.0.sum()
     }
 
-    /// For the squares of values of any size, which are also in `lines`. It is finite if every value
-    /// is, and zero only if every value is.
+    /// For the squares of values of any size, whose `rows` can be had again. It is finite if every
+    /// value is, and zero only if every value is.
     #[inline(always)]
-    pub fn energy_of(self, lines: &[Line]) -> f64 {
+    pub fn energy_of(self, height: usize, rows: impl Fn(usize) -> Row<V>) -> f64 {
         let energy = f64::from(self.get());
         if ORDINARY.contains(&energy) {
             return energy;
         }
         rarely();
-        V::call(inlined!(|| if are_zeros::<V>(lines) { 0.0 } else { in_float64(lines) }))
+        // The rows may just have been streamed out.
+        fence();
+        V::call(inlined!(move || if are_zeros(height, &rows) {
+            0.0
+        } else {
+            in_float64(height, &rows)
+        }))
     }
 }
 
@@ -65,30 +70,33 @@ pub fn products<V: Vector>(a: Row<V>, b: Row<V>) -> V {
 
 /// See [`Total::energy_of`].
 #[inline(always)]
-pub fn energy<V: Vector>(lines: &[Line]) -> f64 {
+pub fn energy<V: Vector>(height: usize, rows: impl Fn(usize) -> Row<V>) -> f64 {
     let mut squares = Total::<V>::new();
-    for row in 0..lines.len() / ACROSS {
-        squares.add(get(lines, row));
+    for row in 0..height {
+        squares.add(rows(row));
     }
-    squares.energy_of(lines)
+    squares.energy_of(height, rows)
 }
 
 #[inline(always)]
-fn are_zeros<V: Vector>(lines: &[Line]) -> bool {
+fn are_zeros<V: Vector>(height: usize, rows: &impl Fn(usize) -> Row<V>) -> bool {
     let mut bits = V::splat(0.0);
-    for line in lines {
-        bits = bits.or(V::load(&line.0));
+    for row in 0..height {
+        let [a, b, c, d] = (*rows)(row);
+        bits = bits.or(a.or(b).or(c.or(d)));
     }
     bits.zero_lanes() == u16::MAX
 }
 
 /// In as many running sums as there are lanes, which the compiler can make vectors of.
 #[inline(always)]
-fn in_float64(lines: &[Line]) -> f64 {
+fn in_float64<V: Vector>(height: usize, rows: &impl Fn(usize) -> Row<V>) -> f64 {
     let mut sums = [0.0; LANES];
-    for Line(values) in lines {
-        for lane in 0..LANES {
-            sums[lane] += f64::from(values[lane]) * f64::from(values[lane]);
+    for row in 0..height {
+        for values in to_floats((*rows)(row)).as_chunks::<LANES>().0 {
+            for lane in 0..LANES {
+                sums[lane] += f64::from(values[lane]) * f64::from(values[lane]);
+            }
         }
     }
     sums.iter().sum()
@@ -111,10 +119,15 @@ impl Factor {
         Self { power: power_of_two(half) as f32, rest: (factor * power_of_two(-half)) as f32 }
     }
 
+    #[inline(always)]
+    pub fn is_ordinary(&self) -> bool {
+        self.power.to_bits() == 1_f32.to_bits()
+    }
+
     /// Multiplies by the power of two.
     #[inline(always)]
     pub fn shift<V: Vector>(self, row: Row<V>) -> Row<V> {
-        if self.power.to_bits() == 1_f32.to_bits() {
+        if self.is_ordinary() {
             return row;
         }
         rarely();

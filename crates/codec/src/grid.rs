@@ -3,7 +3,7 @@
 //! A level's *code* is its rank from the lowest. In each lane, the codes of a few vectors are the
 //! digits of a *symbol*: five codes of three levels fill a byte, for example.
 
-use crate::packing::{PLANE_LEN, Packer, Unpacker, WORD_BITS};
+use crate::packing::{PLANE_LEN, Packer, Unpacker};
 use crate::rotation::NORM;
 use crate::simd::{Line, SHORTS, Vector, inlined};
 
@@ -135,34 +135,26 @@ impl Grid {
 
 impl Symbol {
     /// Gives `work` the lines of each symbol. The usual grids have copies of it, with their numbers
-    /// as constants.
+    /// as constants, for as many symbols as fill a word.
     #[inline(always)]
     fn each(self, lines: &mut [Line], mut work: impl FnMut(&mut [Line], Self)) {
+        macro_rules! whole_words {
+            ($grid:literal, $($index:literal),+) => {{
+                const SYMBOL: Symbol = GRIDS[$grid].symbol;
+                let (words, rest) = lines.as_chunks_mut::<{ SYMBOL.digits * [$($index),+].len() }>();
+                for lines in words {
+                    $(work(&mut lines[SYMBOL.digits * $index..][..SYMBOL.digits], SYMBOL);)+
+                }
+                rest
+            }};
+        }
         let rest = match self.levels {
-            2 => Self::whole_words::<0>(lines, &mut work),
-            3 => Self::whole_words::<1>(lines, &mut work),
-            4 => Self::whole_words::<2>(lines, &mut work),
-            16 => Self::whole_words::<7>(lines, &mut work),
+            3 => whole_words!(1, 0, 1),
+            4 => whole_words!(2, 0, 1, 2, 3, 4, 5, 6, 7),
             _ => lines,
         };
         for lines in rest.chunks_mut(self.digits) {
             work(lines, self);
         }
-    }
-
-    /// For one of the [`GRIDS`] whose symbols fill a word. Gives the lines that are left.
-    #[inline(always)]
-    fn whole_words<'a, const GRID: usize>(
-        lines: &'a mut [Line],
-        work: &mut impl FnMut(&mut [Line], Self),
-    ) -> &'a mut [Line] {
-        let symbol = const { GRIDS[GRID].symbol };
-        let mut words = lines.chunks_exact_mut(symbol.digits * (WORD_BITS / symbol.bits) as usize);
-        for lines in &mut words {
-            for lines in lines.chunks_exact_mut(symbol.digits) {
-                work(lines, symbol);
-            }
-        }
-        words.into_remainder()
     }
 }

@@ -1,7 +1,8 @@
 //! What a worker does to each compressed tile: it adds up, pays, compresses, and books the error.
 
-use crate::accounts::{Reading, Totals};
+use crate::accounts::{Balance, Reading, Totals};
 use crate::energy::{Factor, Total};
+use crate::frame::Frame;
 use crate::header;
 use crate::job::{Input, Job, Outcome, Scratch, Survey};
 use crate::mask::{self, Mask};
@@ -9,7 +10,7 @@ use crate::memory::{Ahead, Row, get, only, plus, set, sum};
 use crate::message::Writer;
 use crate::rule::{Overlaps, Rule, Terms};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
-use crate::tile::{Sizes, TileCodec};
+use crate::tile::Sizes;
 use crate::tiling::{ACROSS, SIDE, Window};
 
 /// It gives `None` if any value is not finite.
@@ -36,29 +37,29 @@ impl Kernel for Hop<'_, '_, '_> {
                 continue;
             };
 
-            let mut owed = job.read_accounts::<V>(window);
-            if !owed.residual_energy.is_finite() {
+            // The terms depend on the accounts' energies, but usually are the highest. So one pass
+            // measures the accounts and pays at those terms, and a second is seldom needed.
+            let (highest, size) = (rule.terms(0.0, 0.0), input.energy.sqrt());
+            let paid = pay::<V>(&mut job, (window, mask), size, highest, ahead);
+            let owed = paid.read.residual_energy;
+            if !owed.is_finite() {
                 return None;
             }
             // Where the input is zero both accounts wait. That part of the residual still counts
             // towards its energy, or it would grow without bound.
-            if with_zeros.is_some() {
-                let waiting;
-                (owed.recent_energy, waiting) = split::<V>(job.scratch, mask, window.height);
-                job.outcome.measure.waiting_energy += waiting;
-            }
-            let debt = owed.residual_energy / input.energy;
-            let (mut terms, size) =
-                (rule.terms(owed.recent_energy.into(), debt), input.energy.sqrt());
+            let mut terms = rule.terms(paid.recent_energy.into(), owed / input.energy);
             if rule.may_hold_back() {
-                let along = overlaps::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
+                let along = overlaps::<V>(&job, (window, mask), size, owed.sqrt());
                 terms = rule.hold_back(terms, codec.noise(), along, their_error / input.energy);
             }
-            let columns = pay::<V>(job.scratch, mask, size, terms, ahead);
+            let columns = match terms == highest {
+                true => paid.columns,
+                false => pay::<V>(&mut job, (window, mask), size, terms, ahead).columns,
+            };
             let sizes = codec.compress::<V>((&mut job.scratch.work, ahead), (size, columns), bytes);
             let (error, sent_energy, staged) =
-                book::<V>(&mut job, window, (codec, &sizes), (size, terms.memory), ahead);
-            job.note_staged(&staged);
+                book::<V>(&mut job, (window, mask), &sizes, (size, terms.memory));
+            job.note(paid.read, staged);
             job.sketch_sent::<V>(window);
 
             header::write_error((their_error + error) / sent_energy, bytes);
@@ -66,6 +67,7 @@ impl Kernel for Hop<'_, '_, '_> {
             *has_sent = true;
             measure.input_energy += input.energy;
             measure.error_energy += error;
+            measure.waiting_energy += paid.waiting_energy;
             measure.held_error += 2.0 * terms.holdback * their_error;
             measure.added_energy += sent_energy - input.energy;
         }
@@ -85,15 +87,20 @@ fn add_up<V: Vector>(
     let Scratch { input, work, .. } = &mut *job.scratch;
     for child in job.children.iter_mut() {
         if let Some((codec, bytes)) = child.tile((job.run, &window), full) {
-            let (input, shorts, ahead) = (&mut *input, &mut work.shorts, &mut *ahead);
-            let energy = V::call(inlined!(move || {
-                let sizes = codec.unpack::<V>(bytes, shorts);
-                let add = inlined!(|row, values| {
-                    let sums = sum(get::<V>(input, row), values);
-                    set(input, row, sums);
-                });
-                codec.expand(&sizes, codec.mask.height(), (shorts, ahead), add)
-            }));
+            let sizes = &codec.unpack::<V>(bytes, &mut work.shorts, ahead);
+            let (input, shorts) = (&mut *input, &work.shorts);
+            let energy = Frame::run::<V, _, _>(
+                window,
+                codec.mask,
+                [sizes.factor],
+                inlined!(move |frame: Frame| {
+                    let add = inlined!(|row, values| {
+                        let sums = sum(get::<V>(input, row), values);
+                        set(input, row, sums);
+                    });
+                    sizes.expand((frame, frame.live_height()), shorts, add)
+                }),
+            );
             (known, error) = (None, error + header::read_error(bytes) * energy);
         }
     }
@@ -104,7 +111,7 @@ fn add_up<V: Vector>(
     for row in 0..window.height {
         survey.add(get(input, row));
     }
-    (survey.finish(&input[..ACROSS * window.height]), error)
+    (survey.finish(input, window.height), error)
 }
 
 /// The input's mask, unless that is `full`.
@@ -120,36 +127,26 @@ fn zeros<V: Vector>(scratch: &Scratch, full: &Mask, input: Input) -> Option<Mask
     if rows == full.rows { None } else { Some(Mask::new(rows)) }
 }
 
-/// The energy of `recent` where the input is live, and that of the residual where it is not.
-#[inline(always)]
-fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, f64) {
-    V::call(inlined!(move || {
-        let (balances, tile) = (&scratch.balances, &mut scratch.work.tile);
-        let (mut live, mut waiting) = (Total::<V>::new(), Total::<V>::new());
-        for row in 0..height {
-            live.add(only(balances.recent(row), mask.rows[row]));
-            let waits = only(get::<V>(&balances.residual, row), !mask.rows[row]);
-            waiting.add(waits);
-            set(tile, row, waits);
-        }
-        (live.get(), waiting.energy_of(&tile[..ACROSS * height]))
-    }))
-}
-
 /// The input and the residual have the norms `size` and `debt`.
 #[inline(always)]
-fn overlaps<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> Overlaps {
+fn overlaps<V: Vector>(
+    job: &Job<'_, '_>,
+    (window, mask): (Window, &Mask),
+    size: f64,
+    debt: f64,
+) -> Overlaps {
     if debt == 0.0 {
         return Overlaps::default();
     }
+    let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
+    let (input, accounts) = (&job.scratch.input, job.accounts);
     V::call(inlined!(move || {
-        let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
         let mut sums = [Total::<V>::new(); 3];
         for row in 0..mask.height() {
-            let owed =
-                per_debt.times(only(get::<V>(&scratch.balances.residual, row), mask.rows[row]));
-            sums[0].add_products(owed, per_size.times(get(&scratch.input, row)));
-            sums[1].add_products(owed, scratch.balances.recent(row));
+            let balance = accounts.row::<V>(window, row);
+            let owed = per_debt.times(only(balance.residual, mask.rows[row]));
+            sums[0].add_products(owed, per_size.times(get(input, row)));
+            sums[1].add_products(owed, balance.recent());
             sums[2].add(owed);
         }
         let ([input, recent, itself], debt) =
@@ -160,32 +157,58 @@ fn overlaps<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> 
     }))
 }
 
-/// Leaves what is to be sent in the work's tile, in units of the input's `size`. Gives the energies
-/// of its columns.
+/// What [`pay`] has found.
+struct Paid<V> {
+    /// The energies of the columns of what is to be sent.
+    columns: Row<V>,
+    read: Reading,
+    /// Where the input is live.
+    recent_energy: f32,
+    /// Of the residual, where it is not.
+    waiting_energy: f64,
+}
+
+/// Leaves what is to be sent in the work's tile, in units of the input's `size`.
 #[inline(always)]
 fn pay<V: Vector>(
-    scratch: &mut Scratch,
-    mask: &Mask,
+    job: &mut Job<'_, '_>,
+    (window, mask): (Window, &Mask),
     size: f64,
     terms: Terms,
     ahead: &mut Ahead,
-) -> Row<V> {
-    let (of_input, of_residual) =
-        (Factor::new((1.0 - terms.holdback) / size), Factor::new(terms.of_residual / size));
-    V::call(inlined!(move || {
-        let (Scratch { input, balances, work }, mut columns) = (scratch, [V::splat(0.0); ACROSS]);
-        for row in 0..mask.height() {
-            let own = of_input.times(get::<V>(input, row));
-            let repaid =
-                plus(own, of_residual.rest, of_residual.shift(get(&balances.residual, row)));
-            let paid =
-                only(plus(repaid, terms.of_recent as f32, balances.recent(row)), mask.rows[row]);
+) -> Paid<V> {
+    let factors @ [of_input, of_residual] =
+        [Factor::new((1.0 - terms.holdback) / size), Factor::new(terms.of_residual / size)];
+    let (run, accounts, Scratch { input, work }) = (job.run, job.accounts, &mut *job.scratch);
+    let pass = inlined!(move |frame: Frame| {
+        let (window, mut columns) = (frame.window, [V::splat(0.0); ACROSS]);
+        let (mut totals, mut recents, mut waiting) = (Totals::new(), Total::new(), Total::new());
+        for row in 0..window.height {
+            let (balance, live) = (accounts.row::<V>(window, row), frame.live(row));
+            let recent = only(balance.recent(), live);
+            totals.add(balance);
+            recents.add(recent);
+            if live != u64::MAX {
+                waiting.add(only(balance.residual, !live));
+            }
+            let own = frame.times(get::<V>(input, row), of_input);
+            let repaid = plus(own, of_residual.rest, frame.shift(balance.residual, of_residual));
+            let paid = only(plus(repaid, terms.of_recent as f32, recent), live);
             unrolled!(|i| columns[i] = paid[i].mul_add(paid[i], columns[i]));
             set(&mut work.tile, row, paid);
             ahead.fetch_at(row);
         }
-        columns
-    }))
+        let waits =
+            inlined!(move |row| only(accounts.row::<V>(window, row).residual, !mask.rows[row]));
+        let has_zeros = !frame.is_usual && mask.count < window.len();
+        Paid {
+            columns,
+            read: totals.finish(run, window, accounts.residual),
+            recent_energy: recents.get(),
+            waiting_energy: if has_zeros { waiting.energy_of(window.height, waits) } else { 0.0 },
+        }
+    });
+    Frame::run::<V, _, _>(window, mask, factors, pass)
 }
 
 /// Stages both accounts with the error of the tile that was just compressed, and makes an owner's
@@ -193,33 +216,37 @@ fn pay<V: Vector>(
 #[inline(always)]
 fn book<V: Vector>(
     job: &mut Job<'_, '_>,
-    window: Window,
-    (codec, sizes): (TileCodec<'_>, &Sizes),
+    (window, mask): (Window, &Mask),
+    sizes: &Sizes,
     (size, memory): (f64, f32),
-    ahead: &mut Ahead,
 ) -> (f64, f64, Reading) {
-    let (run, keeps_sent) = (job.run, job.sketches_sent());
-    let (Scratch { input, balances, work }, mut staged) =
-        (&mut *job.scratch, job.staged.reborrow());
-    V::call(inlined!(move || {
-        let (per_size, mut errors, mut totals) =
-            (Factor::new(1.0 / size), Total::<V>::new(), Totals::new());
+    let (run, accounts, keeps_sent) = (job.run, job.accounts, job.sketches_sent());
+    let (Scratch { input, work }, mut staged) = (&mut *job.scratch, job.staged.reborrow());
+    let per_size = Factor::new(1.0 / size);
+    let pass = inlined!(move |frame: Frame| {
+        let (window, mut errors, mut totals) = (frame.window, Total::<V>::new(), Totals::new());
         let each = inlined!(|row: usize, sent: Row<V>| {
-            let (mut error, live) = (get::<V>(input, row), codec.mask.rows[row]);
+            let (mut error, live) = (get::<V>(input, row), frame.live(row));
             unrolled!(|i| error[i] = error[i].sub(sent[i]));
             if keeps_sent {
                 set(input, row, sent);
             }
-            let (relative, old) = (per_size.times(error), balances.recent(row));
+            let (relative, old) = (frame.times(error, per_size), accounts.row::<V>(window, row));
             errors.add(relative);
-            let mut recent = plus(relative, memory, old);
+            let mut recent = plus(relative, memory, old.recent());
             if live != u64::MAX {
-                recent = sum(only(recent, live), only(old, !live));
+                recent = sum(only(recent, live), only(old.recent(), !live));
             }
-            let residual = sum(get(&balances.residual, row), error);
-            staged.write((window, row), [residual, recent], balances, &mut totals);
+            let new = Balance::new(sum(old.residual, error), recent);
+            totals.add(new);
+            staged.write(window, row, new);
         });
-        let sent_energy = codec.expand(sizes, window.height, (&mut work.shorts, ahead), each);
-        (f64::from(errors.get()) * size * size, sent_energy, totals.finish(run, window, balances))
-    }))
+        let sent_energy = sizes.expand((frame, window.height), &work.shorts, each);
+        (
+            f64::from(errors.get()) * size * size,
+            sent_energy,
+            totals.finish(run, window, staged.residual),
+        )
+    });
+    Frame::run::<V, _, _>(window, mask, [sizes.factor, per_size], pass)
 }

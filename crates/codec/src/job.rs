@@ -2,23 +2,22 @@
 
 use bytemuck::Zeroable;
 
-use crate::accounts::{Accounts, Balances, Reading};
+use crate::accounts::{Accounts, Balance, Reading, Totals};
 use crate::energy::Total;
 use crate::layout::Run;
 use crate::measure::Measure;
-use crate::memory::{Ahead, Row, Source, read_row, set, times};
+use crate::memory::{Ahead, Row, Source, get, read_row, set, times};
 use crate::message::Reader;
 use crate::random::Key;
-use crate::simd::{Line, Vector, inlined};
+use crate::simd::{Vector, inlined};
 use crate::sketch::Sketches;
 use crate::tile::Work;
-use crate::tiling::{ACROSS, SIDE, Tile, Window};
+use crate::tiling::{ACROSS, Tile, Window};
 
 /// Room for one tile of all that a job handles.
 #[derive(Zeroable)]
 pub struct Scratch {
     pub input: Tile,
-    pub balances: Balances,
     pub work: Work,
 }
 
@@ -79,11 +78,11 @@ impl<V: Vector> Survey<V> {
             self.least.least_size(row[0].least_size(row[1]).least_size(row[2].least_size(row[3])));
     }
 
-    /// The rows are also in `lines`.
+    /// The rows are also in the `tile`.
     #[inline(always)]
-    pub fn finish(self, lines: &[Line]) -> Input {
+    pub fn finish(self, tile: &Tile, height: usize) -> Input {
         Input {
-            energy: self.squares.energy_of(lines),
+            energy: self.squares.energy_of(height, inlined!(|row| get(tile, row))),
             may_have_zeros: self.least.zero_lanes() != 0,
         }
     }
@@ -94,14 +93,14 @@ impl Job<'_, '_> {
     #[inline(always)]
     pub fn read_gradient<V: Vector>(&mut self, window: Window) -> Input {
         let (Source { dtype, bytes, factor }, input) = (self.gradient, &mut self.scratch.input);
-        let found = V::call(inlined!(move || {
+        let found = window.run::<V, _>(inlined!(move |window: Window| {
             let mut survey = Survey::<V>::new();
             for row in 0..window.height {
                 let values = times(read_row(dtype, bytes, window.row(row)), factor);
                 survey.add(values);
                 set(input, row, values);
             }
-            survey.finish(&input[..ACROSS * window.height])
+            survey.finish(input, window.height)
         }));
         self.outcome.measure.gradient_energy += found.energy;
         if let Some(Sketcher { sketches, key, .. }) = &mut self.sketcher {
@@ -125,32 +124,43 @@ impl Job<'_, '_> {
     }
 
     #[inline(always)]
-    pub fn read_accounts<V: Vector>(&mut self, window: Window) -> Reading {
-        let reading = self.accounts.read::<V>(self.run, window, &mut self.scratch.balances);
-        self.outcome.read_checksum = self.outcome.read_checksum.wrapping_add(reading.checksum);
-        reading
-    }
-
-    #[inline(always)]
-    pub fn note_staged(&mut self, staged: &Reading) {
+    pub fn note(&mut self, read: Reading, staged: Reading) {
+        self.outcome.read_checksum = self.outcome.read_checksum.wrapping_add(read.checksum);
         self.outcome.checksum = self.outcome.checksum.wrapping_add(staged.checksum);
         self.outcome.measure.residual_energy += staged.residual_energy;
     }
 
-    /// Stages the balances, with `recent` only at the places that it `keeps`. All of them wait.
+    /// Stages what `keeps` leaves of each row of a tile's accounts. All of that waits.
     #[inline(always)]
-    pub fn stage_waiting<V: Vector>(&mut self, window: Window, keeps: &[u64; SIDE]) {
-        let staged =
-            self.staged.write_all::<V>(self.run, window, &mut self.scratch.balances, keeps);
-        self.note_staged(&staged);
+    pub fn keep<V: Vector>(
+        &mut self,
+        window: Window,
+        mut keeps: impl FnMut(&mut Scratch, usize, Balance<V>) -> Balance<V>,
+    ) {
+        let Self { run, accounts, .. } = *self;
+        let (scratch, mut staged) = (&mut *self.scratch, self.staged.reborrow());
+        let (read, staged) = V::call(inlined!(move || {
+            let (mut read, mut written) = (Totals::new(), Totals::new());
+            for row in 0..window.height {
+                let old = accounts.row(window, row);
+                let new = keeps(scratch, row, old);
+                read.add(old);
+                written.add(new);
+                staged.write(window, row, new);
+            }
+            (
+                read.finish(run, window, accounts.residual),
+                written.finish(run, window, staged.residual),
+            )
+        }));
+        self.note(read, staged);
         self.outcome.measure.waiting_energy += staged.residual_energy;
     }
 
     /// Stages a tile's accounts as they are.
     #[inline(always)]
     pub fn wait<V: Vector>(&mut self, window: Window) {
-        self.read_accounts::<V>(window);
-        self.stage_waiting::<V>(window, &[u64::MAX; SIDE]);
+        self.keep::<V>(window, inlined!(|_: &mut Scratch, _, balance| balance));
     }
 
     /// What the `next` tile will read, if there is one.

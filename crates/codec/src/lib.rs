@@ -39,6 +39,7 @@ mod dtype;
 mod earlier_states;
 mod encode;
 mod energy;
+mod frame;
 mod grid;
 mod header;
 mod hop;

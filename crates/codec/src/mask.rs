@@ -24,6 +24,26 @@ impl Gathered {
     pub fn lines(&mut self) -> &mut [Line; MOST_VECTORS] {
         self.0.first_chunk_mut().expect("all but the spare")
     }
+
+    /// Undoes [`Mask::gather`] for each row in turn, which has these `live` places,
+    ///, starting `at` zero. Places that are not live
+    /// get any finite values.
+    #[inline(always)]
+    pub fn scatter<V: Vector>(&self, live: u64, at: &mut usize) -> Row<V> {
+        let mut values = [V::splat(0.0); ACROSS];
+        let from = &bytemuck::cast_slice::<_, i16>(&self.0)[*at..][..SIDE + LANES];
+        *at += live.count_ones() as usize;
+        if live & live.wrapping_add(1) == 0 {
+            unrolled!(|i| values[i] = V::from_shorts(&from.as_chunks().0[i]));
+        } else {
+            unrolled!(|i| {
+                let next = from[(live & ones(LANES * i)).count_ones() as usize..].first_chunk();
+                values[i] = V::from_shorts(next.expect("room for a row"))
+                    .expand((live >> (LANES * i)) as u16);
+            });
+        }
+        values
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -113,25 +133,6 @@ impl Mask {
             at += live.count_ones() as usize;
         }
         to[at..][..SHORTS].fill(0);
-    }
-
-    /// Undoes [`Mask::gather`] for each `row` in turn, starting `at` zero. Places that are not live
-    /// get any finite values.
-    #[inline(always)]
-    pub fn scatter<V: Vector>(&self, row: usize, from: &Gathered, at: &mut usize) -> Row<V> {
-        let (mut values, live) = ([V::splat(0.0); ACROSS], self.rows[row]);
-        let from = &bytemuck::cast_slice::<_, i16>(&from.0)[*at..][..SIDE + LANES];
-        *at += live.count_ones() as usize;
-        if live & live.wrapping_add(1) == 0 {
-            unrolled!(|i| values[i] = V::from_shorts(&from.as_chunks().0[i]));
-        } else {
-            unrolled!(|i| {
-                let next = from[(live & ones(LANES * i)).count_ones() as usize..].first_chunk();
-                values[i] = V::from_shorts(next.expect("room for a row"))
-                    .expand((live >> (LANES * i)) as u16);
-            });
-        }
-        values
     }
 }
 

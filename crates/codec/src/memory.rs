@@ -98,6 +98,11 @@ pub fn plus<V: Vector>(mut a: Row<V>, factor: f32, b: Row<V>) -> Row<V> {
     a
 }
 
+#[inline(always)]
+pub fn to_floats<V: Vector>([a, b, c, d]: Row<V>) -> [f32; SIDE] {
+    bytemuck::cast([a.to_array(), b.to_array(), c.to_array(), d.to_array()])
+}
+
 /// Makes zero each value whose bit in `live` is not set.
 #[inline(always)]
 pub fn only<V: Vector>(mut row: Row<V>, live: u64) -> Row<V> {

@@ -4,9 +4,9 @@
 //! lane at a time. What is left of them goes out a bit of every lane at a time: first of the even
 //! lanes, and then of the odd.
 
-use crate::simd::{Line, SHORTS, Vector};
+use crate::simd::{Line, SHORTS, Vector, inlined, rarely};
 
-pub const WORD_BITS: u32 = 16;
+const WORD_BITS: u32 = 16;
 /// The bytes that hold one bit of every lane.
 pub const PLANE_LEN: usize = SHORTS / 8;
 
@@ -83,12 +83,18 @@ impl<'a, V: Vector> Unpacker<'a, V> {
             self.bytes = rest;
             return V::from_words(word);
         }
-        let mut word = V::splat_bits(0);
-        for (half, bytes) in (0..).zip(self.bytes.as_chunks::<{ PLANE_LEN / 2 }>().0) {
-            word = word
-                .or(V::splat_bits(1 << place_of(half)).clear_lanes(!u16::from_le_bytes(*bytes)));
-        }
-        word
+        rarely();
+        let bytes = self.bytes;
+        V::call(inlined!(move || {
+            let mut word = V::splat_bits(0);
+            for (half, bytes) in (0..).zip(bytes.as_chunks::<{ PLANE_LEN / 2 }>().0) {
+                word =
+                    word.or(
+                        V::splat_bits(1 << place_of(half)).clear_lanes(!u16::from_le_bytes(*bytes))
+                    );
+            }
+            word
+        }))
     }
 }
 

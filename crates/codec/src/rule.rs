@@ -41,7 +41,7 @@ pub struct Rule {
 }
 
 /// What one tile sends and keeps, as fractions.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Terms {
     pub of_recent: f64,
     pub of_residual: f64,

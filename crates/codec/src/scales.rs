@@ -4,13 +4,13 @@
 //! first divided by its columns' norms, and then by its rows', each to the power 0.75. For any power
 //! up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
 
-use crate::bits::places;
+use crate::bits::{ones, places};
 use crate::energy::{Total, products};
 use crate::ladder::{
     COARSE_BITS, COARSE_RUNGS, LADDER_BITS, LADDERS, Ladder, RUNG_BITS, RUNGS, choose,
 };
 use crate::mask::Mask;
-use crate::memory::{Row, get, only, product, times};
+use crate::memory::{Row, get, only, product, times, to_floats};
 use crate::simd::{LANES, Vector, inlined, unrolled};
 use crate::tiling::{ACROSS, LEAST_ROWS, SIDE, Tile};
 
@@ -124,11 +124,11 @@ impl Codes {
 
     /// The columns' and the rows'.
     #[inline(always)]
-    pub fn scales<V: Vector>(&self) -> (Row<V>, [f32; SIDE]) {
-        (self.side(0, &self.ladder(0).scales), to_floats(self.side::<V>(1, &self.ladder(1).scales)))
+    pub fn scales<V: Vector>(&self) -> (Row<V>, Row<V>) {
+        (self.side(0, &self.ladder(0).scales), self.side(1, &self.ladder(1).scales))
     }
 
-    /// The same, of which the rows' are multiplied by `gain`.
+    /// Their inverses, of which the rows' are multiplied by `gain`.
     #[inline(always)]
     pub fn inverses<V: Vector>(&self, gain: f32) -> (Row<V>, [f32; SIDE]) {
         let rows = times(self.side::<V>(1, &self.ladder(1).inverses), gain);
@@ -219,8 +219,9 @@ impl Codes {
     #[inline(always)]
     fn mean_square<V: Vector>(&self, mask: &Mask) -> f32 {
         let ((columns, rows), mut squares) = (self.scales::<V>(), Total::new());
+        let weights = to_floats(product(rows, rows));
         for row in 0..mask.height() {
-            squares.add_times(only(columns, mask.rows[row]), rows[row] * rows[row]);
+            squares.add_times(only(columns, mask.rows[row]), weights[row]);
         }
         squares.get() / mask.count as f32
     }
@@ -233,7 +234,7 @@ fn row_energies<V: Vector>(tile: &Tile, height: usize, factors: Row<V>) -> Row<V
     for part in 0..height.div_ceil(LANES).min(ACROSS) {
         let of_row = inlined!(|row: usize| {
             let values = product(get(tile, LANES * part + row), factors);
-            if LANES * part + row < height { products(values, values) } else { V::splat(0.0) }
+            products(values, values)
         });
         // Each round adds up as `Vector::sum` does, and leaves half as many vectors.
         let mut sums = [V::splat(0.0); 4];
@@ -244,7 +245,7 @@ fn row_energies<V: Vector>(tile: &Tile, height: usize, factors: Row<V>) -> Row<V
         });
         energies[part] = fold(fold(sums[0], sums[2], 2), fold(sums[1], sums[3], 2), 1);
     }
-    energies
+    only(energies, ones(height))
 }
 
 /// Adds the lanes that are a `distance` apart: those of `lower` in the lower place, and those of `upper` in the other.
@@ -258,9 +259,4 @@ fn fold<V: Vector>(lower: V, upper: V, distance: usize) -> V {
 #[inline(always)]
 fn total<V: Vector>([a, b, c, d]: Row<V>) -> f32 {
     a.add(b).add(c.add(d)).sum()
-}
-
-#[inline(always)]
-fn to_floats<V: Vector>([a, b, c, d]: Row<V>) -> [f32; SIDE] {
-    bytemuck::cast([a.to_array(), b.to_array(), c.to_array(), d.to_array()])
 }

@@ -6,15 +6,16 @@
 use bytemuck::Zeroable;
 
 use crate::energy::{Factor, Total};
+use crate::frame::Frame;
 use crate::grid::Grid;
 use crate::header;
 use crate::mask::{Gathered, Mask};
-use crate::memory::{Ahead, Row, get, only, product, times};
+use crate::memory::{Ahead, Row, get, only, product, times, to_floats};
 use crate::random::Key;
 use crate::rotation::{NORM, rotate};
 use crate::scales::{Codes, Scaled};
 use crate::simd::{Vector, inlined, unrolled};
-use crate::tiling::Tile;
+use crate::tiling::{SIDE, Tile};
 
 /// It is added to each short that a tile decodes to, since only a zero may decode to zero.
 const NUDGE: f32 = 1.0 / 1024.0;
@@ -48,8 +49,41 @@ pub struct TileCodec<'a> {
 /// What a tile says besides its levels.
 #[derive(Clone, Copy)]
 pub struct Sizes {
-    factor: f64,
+    size: f64,
+    pub factor: Factor,
     pub codes: Codes,
+}
+
+impl Sizes {
+    #[inline(always)]
+    fn new(bytes: &[u8], codes: Codes) -> Self {
+        let size = header::read(bytes);
+        Self { size, factor: Factor::new(size), codes }
+    }
+
+    /// Gives `each` of the first `height` rows that a tile decodes to, once it has been unrotated.
+    /// Returns their energy. The frame's pass must have our factor.
+    #[inline(always)]
+    pub fn expand<V: Vector>(
+        &self,
+        (frame, height): (Frame<'_>, usize),
+        shorts: &Gathered,
+        mut each: impl FnMut(usize, Row<V>),
+    ) -> f64 {
+        let (mut squares, mut at) = (Total::new(), 0);
+        let (columns, rows) = self.codes.scales::<V>();
+        let by_row = inlined!(|factors: Row<V>| to_floats(product(rows, factors)));
+        let (weights, factors) = (by_row(rows), by_row([V::splat(self.factor.rest); _]));
+        let nudges = times(columns, NUDGE);
+        for row in 0..height.min(SIDE) {
+            let mut values = shorts.scatter::<V>(frame.live(row), &mut at);
+            unrolled!(|i| values[i] = values[i].mul_add(columns[i], nudges[i]));
+            let values = only(values, frame.live(row));
+            squares.add_times(values, weights[row]);
+            each(row, times(frame.shift(values, self.factor), factors[row]));
+        }
+        f64::from(squares.get()) * self.size * self.size
+    }
 }
 
 impl<'a> TileCodec<'a> {
@@ -80,7 +114,8 @@ impl<'a> TileCodec<'a> {
         header::LEN + self.scaled.len() + self.grid.packed_len(self.mask.vectors())
     }
 
-    /// Writes `size` times `work.tile`, and leaves the levels in `work.shorts`. The tile must have
+    /// Writes `size` times `work.tile`, and leaves what [`Sizes::expand`] needs in `work.shorts`.
+    /// The tile must have
     /// about unit energy, with these energies of its `columns`, and zeros outside the mask.
     #[inline(always)]
     pub fn compress<V: Vector>(
@@ -108,38 +143,27 @@ impl<'a> TileCodec<'a> {
         // With this factor the result is right on average, and its error is only noise.
         let factor = size * f64::from(energy * gain) / f64::from(overlap);
         header::write(factor, dither, bytes);
-        Sizes { factor: header::read(bytes), codes }
+        self.unrotate::<V>(shorts, ahead);
+        Sizes::new(bytes, codes)
     }
 
-    /// Leaves the levels of a tile in `shorts`, as [`TileCodec::compress`] does.
+    /// Leaves the same in `shorts` as [`TileCodec::compress`] did.
     #[inline(always)]
-    pub fn unpack<V: Vector>(&self, bytes: &[u8], shorts: &mut Gathered) -> Sizes {
+    pub fn unpack<V: Vector>(
+        &self,
+        bytes: &[u8],
+        shorts: &mut Gathered,
+        ahead: &mut Ahead,
+    ) -> Sizes {
         let (scales, packed) = bytes[header::LEN..].split_at(self.scaled.len());
         self.grid.unpack::<V>(packed, &mut shorts.lines()[..self.mask.vectors()]);
-        Sizes { factor: header::read(bytes), codes: Codes::read(self.scaled, scales) }
+        let sizes = Sizes::new(bytes, Codes::read(self.scaled, scales));
+        self.unrotate::<V>(shorts, ahead);
+        sizes
     }
 
-    /// Gives `each` of the first `height` rows that a tile decodes to, once `shorts` holds its levels.
-    /// Returns their energy.
     #[inline(always)]
-    pub fn expand<V: Vector>(
-        &self,
-        Sizes { factor: size, codes }: &Sizes,
-        height: usize,
-        (shorts, ahead): (&mut Gathered, &mut Ahead),
-        mut each: impl FnMut(usize, Row<V>),
-    ) -> f64 {
+    fn unrotate<V: Vector>(&self, shorts: &mut Gathered, ahead: &mut Ahead) {
         rotate::<V, true>(shorts.lines(), self.mask.vectors(), self.key, ahead);
-        let (factor, mut squares, mut at) = (Factor::new(*size), Total::new(), 0);
-        let (columns, rows) = codes.scales::<V>();
-        let nudges = times(columns, NUDGE);
-        for row in 0..height {
-            let mut values = self.mask.scatter::<V>(row, shorts, &mut at);
-            unrolled!(|i| values[i] = values[i].mul_add(columns[i], nudges[i]));
-            let (values, scale) = (only(values, self.mask.rows[row]), rows[row]);
-            squares.add_times(values, scale * scale);
-            each(row, times(factor.shift(values), scale * factor.rest));
-        }
-        f64::from(squares.get()) * size * size
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Line};
+use crate::simd::{LANES, Line, Vector, inlined};
 
 /// The most rows and the most columns of a tile.
 pub const SIDE: usize = 64;
@@ -108,6 +108,21 @@ impl Window {
     #[inline(always)]
     pub fn len(&self) -> usize {
         (self.height - 1) * self.width + self.last_width
+    }
+
+    /// For a tile of 64 x 64 values: the same, with those numbers as constants.
+    #[inline(always)]
+    pub fn whole(self) -> Self {
+        Self { height: SIDE, width: SIDE, last_width: SIDE, ..self }
+    }
+
+    /// Runs a `pass`, which must be [`inlined!`], in a call of its own. A whole tile has its own copy.
+    #[inline(always)]
+    pub fn run<V: Vector, T>(self, pass: impl FnOnce(Self) -> T) -> T {
+        match self.len() == SIDE * SIDE {
+            true => V::call(inlined!(move || pass(self.whole()))),
+            false => V::call(inlined!(move || pass(self))),
+        }
     }
 
     /// Where it lies if tiles are stored one after another.

@@ -37,7 +37,7 @@ pub trait Vector: Copy {
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// Stores past the cache. Nothing may touch `to` again before [`run`] has ended with a fence.
+    /// Stores past the cache. Nothing may touch `to` again before a [`fence`], which [`run`] ends with.
     fn stream(self, to: &mut Line);
 
     fn add(self, other: Self) -> Self;
@@ -281,4 +281,14 @@ pub fn prefetch<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+/// Ends the streaming stores so far.
+#[inline(always)]
+pub fn fence() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_sfence();
+    }
 }

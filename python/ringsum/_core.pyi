@@ -13,6 +13,7 @@ _Array = NDArray[np.float32]
 
 VERSION: str
 NOTES_BYTES: int
+ROWS_EXPANSION: int
 SHORTEST_SECRET: int
 
 def own_secret() -> str: ...
@@ -139,6 +140,7 @@ class RawStep:
     flushed: bool
     is_owed: bool
     absent: list[int]
+    rows: list[tuple[int, _Array, _Array]]
     attempts: int
     measures: list[list[float]]
     totals: list[float]

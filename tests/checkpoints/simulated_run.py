@@ -6,11 +6,12 @@ import json
 import logging
 import threading
 import time
-from collections import Counter
 from types import SimpleNamespace
 
 import numpy as np
 from ringsum.checkpoints import Checkpoints, Folder, NamedArrays
+from ringsum.checkpoints.resuming import CARRIER
+from ringsum.core.rows import Rows
 from ringsum.core.storage import storage_at
 
 WRITES = ("create", "replace", "remove", "remove_folder")
@@ -132,9 +133,8 @@ class Run:
 
     def round(self):
         """Checks that all members hear the same news, or raise the same, and stay alike."""
-        sums = Counter()
-        for name in self.workers.keys() - self.silent:
-            sums.update(self.workers[name].checkpoints.parts())
+        heard = (self.workers[name] for name in self.workers.keys() - self.silent)
+        sums = _summed([worker.checkpoints.parts() for worker in heard])
         notes = {w.name: w.checkpoints.note() for w in self if w.name not in self.silent}
         self.longest_note = max([self.longest_note, *map(len, notes.values())])
         outcomes = []
@@ -196,3 +196,12 @@ class Run:
         for worker in self:
             if worker.checkpoints.is_due:
                 worker.checkpoints.begin(worker.arrays["step"], {"epoch": 1})
+
+
+def _summed(parts):
+    """As the ring does. No two members may give one row."""
+    if not (given := [part[CARRIER] for part in parts if part]):
+        return {}
+    numbers, values = map(np.concatenate, zip(*given, strict=True))
+    assert len(set(numbers)) == len(numbers)
+    return {CARRIER: Rows(np.sort(numbers), values[np.argsort(numbers)].view(np.float32))}

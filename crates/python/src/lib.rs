@@ -17,6 +17,7 @@ mod panics;
 mod plan;
 mod record;
 mod ring;
+mod rows;
 mod shares;
 mod signals;
 mod state;
@@ -36,6 +37,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
     module.add_function(wrap_pyfunction!(exit_if_lost, module)?)?;
+    module.add("ROWS_EXPANSION", ringsum::ROWS_EXPANSION)?;
     module.add_function(wrap_pyfunction!(withdraw_marks, module)?)?;
     module.add_function(wrap_pyfunction!(lending::bucket_values, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;

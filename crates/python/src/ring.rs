@@ -20,6 +20,7 @@ use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
 use crate::record::Recorder;
+use crate::rows;
 use crate::timeline::{RawEvent, raw_events};
 
 /// Keeps the memory for as long as any array looks at it.
@@ -57,6 +58,8 @@ struct RawStep {
     flushed: bool,
     is_owed: bool,
     absent: Vec<usize>,
+    /// A list of [`RawRows`](rows::RawRows).
+    rows: Py<PyAny>,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
     measures: Vec<[f64; 3]>,
@@ -462,6 +465,9 @@ impl Ring {
         values: Bound<'_, PyAny>,
         factor: f32,
     ) -> PyResult<(usize, Gradient)> {
+        if values.is_instance_of::<PyTuple>() {
+            return Ok((tensor, rows::gradient(&values, factor)?));
+        }
         let len = self.ring.layout().tensor_values(tensor).len();
         Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor)))
     }
@@ -469,7 +475,7 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, model_step, round, notes, flushed, is_owed, absent, report }: Step,
+        Step { number, model_step, round, notes, flushed, is_owed, absent, result, report }: Step,
     ) -> PyResult<Py<PyAny>> {
         let notes = notes.by_name(&round).into_py_dict(py)?.unbind();
         let Round { members, skipped, refusal, .. } = round;
@@ -496,6 +502,8 @@ impl Ring {
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
+        let rows = result.iter().flat_map(|result| result.rows());
+        let rows: PyResult<Vec<_>> = rows.map(|(tensor, sum)| rows::raw(py, tensor, sum)).collect();
         let step = RawStep {
             number,
             model_step,
@@ -505,6 +513,7 @@ impl Ring {
             flushed,
             is_owed,
             absent,
+            rows: rows?.into_pyobject(py)?.unbind(),
             attempts,
             measures,
             totals,

@@ -47,7 +47,8 @@ mod timeline;
 mod watchdog;
 
 pub use backend::{
-    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
+    Destination, Gradient, Outputs, Piece, ROWS_EXPANSION, Readable, RowSum, Rows, Shares,
+    StepResult, UploadQueue, Writable, serve,
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};

@@ -1,4 +1,4 @@
-"""A resume: each file is read by one member, which says so, and then passes it round in the sum."""
+"""A resume: each file is read by one member, which says so, and then passes it round as rows."""
 
 import json
 from collections.abc import Iterator, Mapping, Sequence, Set
@@ -13,14 +13,14 @@ from ringsum.checkpoints.errors import Damaged, Unavailable
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.stage import LATE, News, Note, Stage, Start, half_say
-from ringsum.core import exact_bytes
 from ringsum.core.buffers import Buffer
-from ringsum.core.step import Array
+from ringsum.core.rows import Rows, most_rows
 
 CARRIER = "~(checkpoint)"
-"""The exact tensor in which the files travel."""
+"""The exact tensor whose rows are pieces of the files."""
 
-_FEWEST_VALUES = 1 << 17
+_FEWEST_VALUES = 1 << 13
+_ROW_BYTES = 16 << 10
 _READ_AHEAD = 4
 _WITNESSES = 3
 
@@ -29,7 +29,7 @@ def carrier_size(nbytes: int, summed: int) -> int:
     """About 1% of the ring's other values, since even an absent tensor's chunks travel.
 
     A larger carrier would add empty chunks to every step. With a smaller one, a resume would be
-    spent on the gradients' empty chunks.
+    spent on the gradients' empty chunks. Its rows hold a 32nd of the checkpoint or more.
     """
     return max(_FEWEST_VALUES, 1 << max(nbytes >> 11, summed >> 7).bit_length())
 
@@ -59,7 +59,7 @@ class Loading(Stage):
         """What had begun to go round when this member joined."""
         self._index = bytearray()
         self._target: tuple[Layout, Sequence[Buffer]] | None = None
-        self.carried: Array | None = None
+        self.carried: object = None
         """The carrier's sum in the round that is being applied."""
 
     def advance(self) -> None:
@@ -75,13 +75,14 @@ class Loading(Stage):
             for file in ours[:_READ_AHEAD]
         }
 
-    def parts(self) -> dict[str, Array]:
+    def parts(self) -> dict[str, Any]:
         if not (ours := list(self._ours())):
             return {}
-        values = np.zeros(self.member.carrier_size, np.float32)
+        numbers = np.concatenate([place for _, place, _ in ours])
+        values = np.zeros((len(numbers), _ROW_BYTES), np.uint8)
         for _, place, data in ours:
-            values[place] = exact_bytes.pack(data)
-        return {CARRIER: values}
+            _bytes_at(place, Rows(numbers, values))[: len(data)] = data
+        return {CARRIER: Rows(numbers, values)}
 
     def note(self) -> Note:
         """The files that this member has read, a hash of each part that it sends, and a failure."""
@@ -93,11 +94,11 @@ class Loading(Stage):
         return Note(self.late_after(self.deadline * 2 ** (self.copies - 1)), body)
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
-        self.crew = sorted(crew)
+        self.crew, rows, self.carried = sorted(crew), self.carried, None
         said = {name: json.loads(bytes(body)) for name, (_, body) in sorted(notes.items()) if body}
         for name, number, length, place in self._planned():
-            if self.carried is not None and name in said and (not number or self._is_whole(0)):
-                data = exact_bytes.unpack(self.carried[place], length)
+            if isinstance(rows, Rows) and name in said and (not number or self._is_whole(0)):
+                data = _bytes_at(place, rows)[:length]
                 if [number, digest_of([data])] in said[name][1]:
                     self._take(self._files[number], data)
         for name, (_, _, failed) in said.items():
@@ -121,20 +122,20 @@ class Loading(Stage):
         return self
 
     def _make_plan(self, holders: Mapping[int, str]) -> None:
-        self.plan, room = [], self.member.carrier_size
+        self.plan, room = [], most_rows(self.member.carrier_size, _ROW_BYTES // 4)
         for file in self._owed() if self._is_whole(0) or 0 in holders else ():
             if room and file.number in holders:
-                length = min(file.size - self.done[file.number], room * exact_bytes.WIDTH)
+                length = min(file.size - self.done[file.number], room * _ROW_BYTES)
                 self.plan.append((holders[file.number], file.number, length))
-                room -= exact_bytes.values_for(length)
+                room -= -(-length // _ROW_BYTES)
 
-    def _planned(self) -> Iterator[tuple[str, int, int, slice]]:
-        """Each part of the plan, with its place in the carrier."""
+    def _planned(self) -> Iterator[tuple[str, int, int, range]]:
+        """Each part of the plan, with its rows."""
         at = 0
         for name, number, length in self.plan:
-            yield name, number, length, slice(at, at := at + exact_bytes.values_for(length))
+            yield name, number, length, range(at, at := at + -(-length // _ROW_BYTES))
 
-    def _ours(self) -> Iterator[tuple[int, slice, memoryview]]:
+    def _ours(self) -> Iterator[tuple[int, range, memoryview]]:
         for name, number, length, place in self._planned():
             read = self._reads.get(number)
             if name == self.member.name and read and read.done() and not read.exception():
@@ -192,3 +193,9 @@ class Loading(Stage):
                 f"{self.member.name} joined during a resume, and cannot read what it missed: "
                 f"{error!r}. Restart it"
             ) from None
+
+
+def _bytes_at(place: range, rows: Rows) -> memoryview:
+    """Of those among `rows` that have these numbers."""
+    first, last = np.searchsorted(rows.numbers, [place.start, place.stop])
+    return rows.values[first:last].reshape(-1).view(np.uint8).data

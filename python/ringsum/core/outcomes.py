@@ -2,11 +2,13 @@
 
 import logging
 import time
+from typing import Any
 
 from ringsum import _core
 from ringsum.core.cancelling import CancellingWatch
 from ringsum.core.errors import BadInput, Error, StaleGradient
 from ringsum.core.outliers import OutlierWatch
+from ringsum.core.rows import Rows
 from ringsum.core.step import Report, Step
 from ringsum.core.tensors import Tensors
 from ringsum.core.unseen import Unseen
@@ -51,7 +53,8 @@ class Outcomes:
         if raw.summary and raw.gradient_energy:
             self._cancelling.note(raw.model_step, report, raw.summary[0] / raw.gradient_energy)
         self._outliers.note(raw.model_step, report)
-        absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
-        sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
-        rest = skipped, raw.flushed, raw.notes, absent, raw.is_owed
+        rows: dict[str, Any] = {names[number]: Rows(*arrays) for number, *arrays in raw.rows}
+        absent = frozenset(names[number] for number in raw.absent).difference(rows)
+        (sums := self._tensors.sums.deliver(set() if raw.flushed else absent)).update(rows)
+        rest = tuple(raw.skipped), raw.flushed, raw.notes, absent, raw.is_owed
         return Step(raw.number - self._unseen.steps, raw.members, sums, report, *rest)

@@ -6,6 +6,7 @@ import numpy as np
 
 from ringsum.core.handle import Handle
 from ringsum.core.outputs import BFLOAT16
+from ringsum.core.rows import Rows
 from ringsum.core.step import Array
 from ringsum.core.sums import OVERWRITTEN, Sums
 
@@ -30,7 +31,7 @@ class Tensors:
         }
 
     def readable(self, values: Array) -> Array:
-        is_plain = self._handle.core.can_read_in_place(values)
+        is_plain = isinstance(values, Rows) or self._handle.core.can_read_in_place(values)
         return values if is_plain else np.array(values, order="C")
 
     def first_fault(self, gradients: Mapping[str, Array]) -> tuple[str, str] | None:
@@ -47,6 +48,8 @@ class Tensors:
     def fault(self, name: str, values: object, *, streamed: bool = False) -> str | None:
         if name not in self.shapes:
             return "is not among the shapes given to join()"
+        if isinstance(values, Rows):
+            return None
         if not isinstance(values, _ARRAYS):
             return f"is a {type(values).__name__}, and not a NumPy array"
         if values.dtype not in _DTYPES and values.dtype.name != "bfloat16":

@@ -38,6 +38,7 @@ from ringsum.torch.bridges.host import HostBridge
 from ringsum.torch.bridges.simulated import SimulatedDevice
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.memory import LENDING
+from ringsum.torch.sparse import tables_of
 from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
@@ -74,13 +75,7 @@ class Exchange:
         self._parameters = parameters
         self._quorum_timeout = quorum_timeout
         self._names = ring_names(parameters)
-        self._row_counts = {
-            layer.weight: f"(rows of {self._names[layer.weight]})"
-            for layer in module.modules()
-            if isinstance(layer, nn.Embedding | nn.EmbeddingBag)
-            and layer.sparse
-            and layer.weight in self._names
-        }
+        self._tables = tables_of(module, self._names)
         self._pending: Pending | None = None
         self._submitted: Pending | None = None
         self.is_stuck = False
@@ -98,8 +93,9 @@ class Exchange:
         """Takes this step's usual gradients, if the model is on the CPU."""
         self._bucket: dict[str, Tensor] = {}
         self._computed: list[Event] = []
-        self._by_name = {name: parameter for parameter, name in self._names.items()}
-        self._values = sum(parameter.numel() for parameter in self._names)
+        self._by_name = {name: p for p, name in self._names.items() if p not in self._tables}
+        """Those whose averages the bridge takes."""
+        self._values = sum(parameter.numel() for parameter in self._by_name.values())
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: list[tuple[Mapping[str, Memory], float]] = []
         self._into: dict[str, Tensor] = {}
@@ -109,16 +105,14 @@ class Exchange:
         # The ring holds its first chunk back until `finish`, and nothing leaves before the divisor.
         # So another tensor must sort first, or no sum would overlap the backward pass.
         sizes = {"(held)": 1, "(weight)": 1, **metadata_sizes}
-        # A count for each row, and a last one for the workers whose gradient was dense after all.
-        sizes |= {name: len(table) + 1 for table, name in self._row_counts.items()}
-        self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
+        for table in self._tables.values():
+            sizes |= table.sizes
+        self._shapes = {name: tuple(parameter.shape) for name, parameter in self._by_name.items()}
         metadata = {name: (size,) for name, size in sizes.items()}
         exact = set(settings.get("exact", ()))
         if unknown := exact - parameters.keys():
             raise Unsupported(f"exact names what is not a trained parameter: {sorted(unknown)}")
         exact = {*metadata, *(self._names[parameters[name]] for name in exact)}
-        # Compression would spread a row's error over rows that a sparse `.grad` leaves out.
-        exact |= {self._names[table] for table in self._row_counts}
         widths = settings.get("tensor_bits") or {}
         if unknown := widths.keys() - parameters.keys():
             raise Unsupported(f"tensor_bits names what is not trained: {sorted(unknown)}")
@@ -131,21 +125,14 @@ class Exchange:
             spare_tensors=sum(name.startswith("~") for name in sizes),
         )
         self.ring.feed_optimizer()
+        index = self.ring._tensors.index
         slots = (
-            _Slot(p, k, p.numel(), self.ring._tensors.index[k]) for p, k in self._names.items()
+            _Slot(p, k, p.numel() * (k in self._by_name), index[k]) for p, k in self._names.items()
         )
         self._slots = {id(slot.parameter): slot for slot in slots}
         """By `id`, since hashing a tensor is a call into Python."""
         self._lacking = dict(self._slots)
         self._outputs = self.ring.divert(self._shapes.keys())
-        if self._row_counts and self.ring.bits < 32 and self.ring.members[:1] == (self.ring.name,):
-            logger.warning(
-                "%s: the sparse embeddings %s travel whole and as float32, at %d bytes a step; "
-                "give them sparse=False to have them compressed",
-                self.ring.name,
-                [name for name, p in parameters.items() if p in self._row_counts],
-                sum(4 * table.numel() for table in self._row_counts),
-            )
 
     @cached_property
     def bridge(self) -> Bridge:
@@ -242,7 +229,7 @@ class Exchange:
         self._expects_all = self._has_gradients and self.bridge.expect_all(self._by_name)
         if not isinstance(self.bridge, HostBridge):
             return _core.Bucket(running, self._mark, self._add_collected)
-        if self._pending and self._expects_all and not self._row_counts:
+        if self._pending and self._expects_all:
             terms = self._lacking, self._add_collected, self._factor, self._values
             self._lender = _core.Lender(self.ring._core, LENDING, *terms)
             self._pending.add_by(self._lender.repeat)
@@ -283,7 +270,7 @@ class Exchange:
 
         If `averages` then returns `foreseen`, nothing is left to do between commit and update.
         """
-        if self._has_gradients and not self._row_counts:
+        if self._has_gradients and not self._tables:
             targets = self.bridge.targets()
             parameters = [self._by_name[name] for name in targets]
             if all(map(Tensor.is_contiguous, parameters)):
@@ -337,7 +324,8 @@ class Exchange:
     def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
         used = {name: p for name, p in self._by_name.items() if name not in step.absent}
-        if not (used or step.sums["(weight)"][0]):
+        tables = {p: it for p, it in self._tables.items() if self._names[p] not in step.absent}
+        if not (used or tables or step.sums["(weight)"][0]):
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
@@ -359,12 +347,13 @@ class Exchange:
 
         for name in self._into.keys() - used.keys():
             self._into[name].zero_()
-        averages = {}
+        averages = {p: table.average(step, loss_scale) for p, table in tables.items()}
+        for parameter in tables:  # DDP gives one a dense bucket if it is tied to another layer.
+            if (into := self._into.get(self._names[parameter])) is not None:
+                averages[parameter] = into.copy_(averages[parameter].to_dense())
         for name, parameter in used.items():
-            average, rows = written[name], self._row_counts and self._row_counts.get(parameter)
-            if rows and not step.sums[rows][-1]:
-                average = _only_rows(average, torch.from_numpy(np.flatnonzero(step.sums[rows])))
-            elif (into := self._into.get(name)) is not None:
+            average = written[name]
+            if (into := self._into.get(name)) is not None:
                 average = into if into is average else into.copy_(average)
             elif not parameter.is_contiguous():
                 average = torch.empty_like(parameter, dtype=average.dtype).copy_(average)
@@ -420,10 +409,11 @@ class Exchange:
                     f"parameter {self._names[parameter]} got two gradients in one backward pass; "
                     "give checkpoint() use_reentrant=False"
                 )
-            if self._row_counts and (counts := self._row_counts.get(parameter)):
-                rows = np.zeros(len(parameter) + 1, np.float32)
-                rows[private.rows_of(gradient).cpu().numpy() if gradient.is_sparse else -1] = 1
-                self._hand_in(1.0, {counts: rows})
+            if self._tables and (table := self._tables.get(parameter)):
+                for event in computed:
+                    event.synchronize()
+                self._hand_in(self._factor, table.parts(gradient))
+                continue
             dense = gradient.detach().to_dense() if gradient.is_sparse else gradient
             self._bucket[slot.name] = dense
             self._values_added += slot.values
@@ -446,6 +436,8 @@ class Exchange:
         self._send_bucket()
         # In a round with no gradient, room for the averages would only be filled with zeros.
         for parameter, name, *_ in self._lacking.values() if self._has_gradients else ():
+            if name not in self._by_name:
+                continue
             if not parameter.requires_grad:
                 self._outputs.ignore(name)
             elif not self._expects_all:
@@ -462,8 +454,8 @@ class Exchange:
             self.bridge.send(bucket, computed, partial(self._hand_in, self._factor))
 
     def _filled(self, parameter: Tensor, value: float) -> Tensor:
-        gradient = torch.full_like(parameter, value)
-        return _only_rows(gradient, torch.arange(1)) if parameter in self._row_counts else gradient
+        table = self._tables.get(parameter)
+        return table.filled(value) if table else torch.full_like(parameter, value)
 
     def _open(self, loss_scale: float) -> None:
         self._loss_scale, self._expects_all = loss_scale, False
@@ -489,7 +481,7 @@ class Exchange:
 
     def _decode_again(self, used: Container[str], loss_scale: float) -> dict[str, Tensor]:
         self._open(loss_scale)
-        for parameter, name in self._names.items():
+        for name, parameter in self._by_name.items():
             if name in used:
                 self._expect(parameter, name)
             else:
@@ -544,13 +536,6 @@ def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:
     """The ring sorts tensors by name and sends the last first, as backward yields them."""
     digits = len(str(len(parameters)))
     return {p: f"{at:0{digits}}:{name}" for at, (name, p) in enumerate(parameters.items())}
-
-
-def _only_rows(dense: Tensor, rows: Tensor) -> Tensor:
-    rows = rows.to(dense.device)
-    return torch.sparse_coo_tensor(
-        rows[None], dense[rows], dense.shape, is_coalesced=True, check_invariants=False
-    )
 
 
 def _refuse_a_second_model(given: Mapping[str, Any]) -> None:

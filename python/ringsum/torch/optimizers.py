@@ -12,6 +12,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from ringsum.torch import private
 
 _FEW_VALUES = 1 << 16
+_ROWS_LOOKED_AT = 1, 1 << 8, 1 << 12, 1 << 16
 _listeners: list["weakref.WeakMethod[Callable[[Optimizer], None]]"] = []
 
 
@@ -42,17 +43,16 @@ def has_gradient(parameters: Iterable[Tensor]) -> bool:
 
 
 def holds_any(gradients: Iterable[Tensor]) -> bool:
-    """Whether some value is not zero. A small tensor, or a large one's first row, usually tells."""
+    """Whether some value is not zero. A small tensor, or a large one's first rows, usually tell."""
     large = []
     for shard in map(private.local, gradients):
-        if shard.numel() <= _FEW_VALUES:
-            if shard.to_dense().any():
-                return True
-        elif shard.dim() > 1 and not shard.is_sparse and shard[0].any():
+        shard = shard.coalesce().values() if shard.is_sparse else shard.to_dense()
+        if shard.numel() > _FEW_VALUES:
+            large.append(shard.tensor_split(_ROWS_LOOKED_AT))
+            shard = large[-1][0]
+        if shard.any():
             return True
-        else:
-            large.append(shard)
-    return any(bool(each.to_dense().any()) for each in sorted(large, key=Tensor.numel))
+    return any(part.any() for parts in [*zip(*large, strict=True)][1:] for part in parts)
 
 
 def before_any_update(method: Callable[[Optimizer], None]) -> None:

@@ -277,9 +277,9 @@ def buffer_of(layer: torch.nn.Module, key: str) -> Tensor:
     return cast(Tensor, layer._buffers[key])
 
 
-def rows_of(sparse: Tensor) -> Tensor:
-    """Without coalescing it, so some may repeat."""
-    return sparse._indices()[0]
+def rows_of(sparse: Tensor) -> tuple[Tensor, Tensor]:
+    """Their numbers and values. It is not coalesced, so some may repeat."""
+    return sparse._indices()[0], sparse._values()
 
 
 def tensors_of(output: object) -> list[Tensor]:

@@ -8,6 +8,7 @@ mod keeper;
 mod outputs;
 pub(crate) mod owed;
 mod result;
+mod rows;
 mod shares;
 #[cfg(test)]
 mod steady;
@@ -16,6 +17,7 @@ mod workspace;
 
 pub use outputs::{Destination, Outputs, Writable};
 pub use result::StepResult;
+pub use rows::{MOST_ROWS_BYTES, ROWS_EXPANSION, RowSum, Rows};
 pub use shares::{Shares, serve};
 pub use upload_queue::{Piece, UploadQueue};
 pub use workspace::{Gradient, Readable, Sums, Workspace};

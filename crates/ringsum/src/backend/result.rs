@@ -1,5 +1,6 @@
 //! Decodes a step's whole result at once, outside any attempt.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ringsum_codec::{Codec, Layout, Measure};
 use ringsum_protocol::Frame;
 
-use super::{Outputs, body};
+use super::{Outputs, RowSum, body, rows};
 use crate::config::Config;
 
 /// A committed step in compressed form, with all that it takes to decode it later.
@@ -17,12 +18,18 @@ pub struct StepResult {
     /// From before the step was committed.
     pub(super) codec_state: Vec<u8>,
     pub frames: Vec<Frame>,
+    pub(super) has_rows: bool,
 }
 
 impl StepResult {
     /// The memory that it holds.
     pub fn footprint(&self) -> usize {
         self.codec_state.len() + self.frames.iter().map(Frame::footprint).sum::<usize>()
+    }
+
+    /// By tensor.
+    pub fn rows(&self) -> BTreeMap<usize, RowSum<'_>> {
+        rows::sums(if self.has_rows { &self.frames } else { &[] })
     }
 
     /// Uses a codec of its own, since the worker's has moved on.

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, OWNER, Sink, Source};
@@ -21,6 +22,7 @@ use super::debts::Debts;
 use super::discard::Discard;
 use super::owed::{self, Share};
 use super::result::{begin, decode_all};
+use super::rows::{self, Rows};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
 use super::{Destination, Outputs, StepResult, body};
@@ -44,6 +46,11 @@ pub type Gradient = Arc<dyn Readable>;
 
 pub trait Readable: Send + Sync {
     fn source(&self) -> Source<'_>;
+
+    /// What travels in place of its values.
+    fn rows(&self) -> Option<&Rows> {
+        None
+    }
 }
 
 impl Readable for Vec<f32> {
@@ -63,7 +70,7 @@ pub struct Sums {
     pub turn: Turn,
     /// In the model's tensors that are not absent.
     pub values: usize,
-    /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
+    /// Kept if it has rows or we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
     owed: Option<Owed>,
 }
@@ -141,6 +148,8 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
+    /// Its result has rows, or that of the step that is being replayed.
+    has_rows: AtomicBool,
     pub(super) estate: Mutex<super::heir::Estate>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
@@ -182,6 +191,7 @@ impl Workspace {
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
+            has_rows: false.into(),
             estate: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
@@ -345,13 +355,15 @@ impl Workspace {
 
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
     fn keep(&self, at: Position, result: &[Frame], is_delivered: bool) -> Option<Arc<StepResult>> {
-        let is_wanted = !is_delivered || self.outputs.divisor_block().is_some();
+        let has_rows = self.has_rows.load(Relaxed);
+        let is_wanted = has_rows || !is_delivered || self.outputs.divisor_block().is_some();
         (is_wanted && !at.is_owed_round()).then(|| {
             Arc::new(StepResult {
                 codec_step: self.codec_step(at.step),
                 is_flush: at.is_flush(),
                 codec_state: self.codec.save_state(),
                 frames: result.to_vec(),
+                has_rows,
             })
         })
     }
@@ -371,7 +383,7 @@ impl Backend for Workspace {
     fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing> {
         begin(&mut self.codec, at.is_flush());
         self.residual.begin_staging();
-        self.delivers = delivers;
+        (self.delivers, self.has_rows) = (delivers, false.into());
         self.apply_discards(at.step);
         self.write_off_stale();
         self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));
@@ -417,14 +429,16 @@ impl Backend for Workspace {
             extra_bits: hop.extra_bits,
             bytes: body::message(child.body()),
         });
-        let sources = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
+        let rows = rows::merge(self.codec.layout(), chunk, gradients, children)?;
+        let dense = gradients.iter().map(|it| it.as_deref().filter(|it| it.rows().is_none()));
+        let sources = dense.map(|gradient| gradient.map(Readable::source));
         let (sources, children) = (Few::from_iter(sources), Few::from_iter(messages));
         let (prefix, message) = body::begin(body);
-        if gradients.iter().all(Option::is_none)
+        if sources.iter().all(Option::is_none)
             && children.iter().all(|child| child.bytes.is_empty())
             && let Some(checksum) = self.leave_in_place(chunk)
         {
-            return Ok(Encoded { checksum, body: Some(prefix.to_vec()) });
+            return Ok(Encoded { checksum, body: Some(body::join(prefix, &rows, &[])) });
         }
 
         let unchecked = self.residual.unchecked_accounts(values.clone());
@@ -444,19 +458,23 @@ impl Backend for Workspace {
             staged_recent,
             sender: chunk.route.parent.map_or(OWNER, |_| sender(chunk.rank)),
             extra_bits: chunk.extra_bits(),
-            message,
+            message: &mut *message,
         };
         let sharing = self.sharing.as_ref();
         let encoded = sharing.and_then(|it| it.encode((&self.codec, &self.regions()), &mut job));
         let encoded = encoded.map_or_else(|| self.encode_here(job), Ok)?;
         self.codec.absorb(&encoded.findings);
         self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
-        let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
+        let other = encoded.sparse.as_deref().or((!rows.is_empty()).then_some(message));
+        let body = other.map(|message| body::join(prefix, &rows, message));
         Ok(Encoded { checksum: encoded.checksum, body })
     }
 
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
+        if !body::rows(result).is_empty() {
+            self.has_rows.store(true, Relaxed);
+        }
         let result = body::message(result);
         if let Some(owed) = &self.owed_room {
             // SAFETY: as below.
@@ -512,6 +530,7 @@ impl Backend for Workspace {
     }
 
     fn replay(&mut self, at: Position, frames: &[Frame]) -> Sums {
+        self.has_rows = frames.iter().any(|frame| !body::rows(frame.body()).is_empty()).into();
         let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
         begin(&mut self.codec, at.is_flush());
         self.owed_room = at.is_owed_round().then(|| owed::room(&self.codec));

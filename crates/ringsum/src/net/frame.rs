@@ -6,9 +6,11 @@ use std::sync::Arc;
 use ringsum_protocol::{Frame, LABEL_BYTES, Label, Message, NOTES_BYTES, Pool};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// Far above the largest chunk or view, with the notes that a chunk may carry.
+use crate::backend::MOST_ROWS_BYTES;
+
+/// Far above the largest chunk or view, with the notes and rows that a chunk may carry.
 /// A chunk has at most three of the codec's largest blocks, which take 4 MiB each in a flush.
-const PAYLOAD_LIMIT_BYTES: usize = (16 << 20) + NOTES_BYTES;
+const PAYLOAD_LIMIT_BYTES: usize = (16 << 20) + NOTES_BYTES + MOST_ROWS_BYTES;
 /// The most that one TLS record holds.
 pub const RECORD_BYTES: usize = 16 << 10;
 /// Every frame starts with its kind, and its payload's length.

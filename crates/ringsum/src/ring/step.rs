@@ -1,5 +1,6 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
 
 use super::{Caller, Ring, digest_gradient};
 use crate::Error;
-use crate::backend::{Gradient, Workspace};
+use crate::backend::{Gradient, StepResult, Workspace};
 use crate::node::State;
 use crate::report::Report;
 use crate::timeline::Activity;
@@ -26,6 +27,8 @@ pub struct Step {
     pub is_owed: bool,
     /// The tensors that no member added. Their sums are written only if the step is a flush.
     pub absent: Vec<usize>,
+    /// Has the sums of the tensors that were given rows, which are also among the `absent`.
+    pub result: Option<Arc<StepResult>>,
     /// `None` for a refusal.
     pub report: Option<Report>,
 }
@@ -85,7 +88,8 @@ impl Ring {
     }
 
     fn admit(&self, tensor: usize, gradient: &Gradient) {
-        assert_eq!(gradient.source().value_count(), self.layout().tensor_values(tensor).len());
+        let len = self.layout().tensor_values(tensor).len();
+        assert!(gradient.rows().is_some() || gradient.source().value_count() == len);
         self.node.timeline.mark(Activity::Add { tensor });
     }
 
@@ -182,13 +186,14 @@ impl Ring {
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         self.can_finish.store(true, Relaxed);
-        *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
+        let result = sums.as_ref().and_then(|sums| sums.result.clone());
+        self.last_result.lock().clone_from(&result);
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
         let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         let (flushed, is_owed) = (at.is_flush() && !at.is_owed_round(), at.is_owed_round());
-        Step { number: at.step, model_step, round, notes, flushed, is_owed, absent, report }
+        Step { number: at.step, model_step, round, notes, flushed, is_owed, absent, result, report }
     }
 }
 

@@ -1,5 +1,6 @@
 """A round as a replica takes it: one gradient and one note go out, and all get the outcome."""
 
+import mmap
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -9,7 +10,10 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from ringsum import _core
+from ringsum.checkpoints.resuming import CARRIER
 from ringsum.core.ring import Ring
+from ringsum.core.rows import Rows
 from ringsum.core.state import SharedState
 from ringsum.core.step import Array, Step
 from ringsum.job.notes import Flag, Note, joined
@@ -51,10 +55,11 @@ class ReplicaExchange:
         """While a backward pass hands its gradients in."""
         self._overlaps = True
         self._has_begun = self._is_spoilt = self._takes_back = False
-        self._sums = {
-            name: np.frombuffer(values, np.float32)
-            for name, values in _cut(processes, {**sizes, "(weight)": 1}).items()
-        }
+        dense = {name: size for name, size in sizes.items() if name != CARRIER} | {"(weight)": 1}
+        self._sums = {k: np.frombuffer(v, np.float32) for k, v in _cut(processes, dense).items()}
+        self._rows = processes.share(4 * _core.ROWS_EXPANSION * sizes[CARRIER])
+        """A resume's. It takes memory only while it holds some."""
+        self._has_rows = False
         self._outcome: Outcome | None = None
 
         def join(state: SharedState) -> Ring:
@@ -182,7 +187,7 @@ class ReplicaExchange:
             for name in self._sums.keys() - outcome.absent:
                 self._sums[name][:] = outcome.sums[name]
             make_portable(outcome.report)
-            return replace(outcome, sums={})
+            return replace(outcome, sums=self._share_rows(outcome.sums[CARRIER]))
 
         outcome = self.ring.call(what, lead)
         if not self._processes.rank:
@@ -191,7 +196,22 @@ class ReplicaExchange:
             for name, values in self._sums.items():
                 is_absent = name in outcome.absent
                 outcome.sums[name] = np.broadcast_to(_ZERO, values.shape) if is_absent else values
+            if shared := cast(Any, outcome.sums.get(CARRIER)):
+                outcome.sums[CARRIER] = cast(Array, Rows(shared[0], self._room(shared[1])))
         return outcome
+
+    def _share_rows(self, rows: object) -> dict[str, Any]:
+        """Returns their numbers, and the shape of their values."""
+        had_rows, self._has_rows = self._has_rows, isinstance(rows, Rows)
+        if isinstance(rows, Rows):
+            self._room(rows.values.shape)[:] = rows.values
+            return {CARRIER: (rows.numbers, rows.values.shape)}
+        if had_rows:
+            cast(mmap.mmap, self._rows.obj).madvise(mmap.MADV_REMOVE)
+        return {}
+
+    def _room(self, shape: tuple[int, ...]) -> Array:
+        return np.ndarray(shape, np.float32, self._rows)
 
 
 def _cut(processes: Processes, sizes: Mapping[str, int]) -> dict[str, memoryview]:

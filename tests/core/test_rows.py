@@ -99,15 +99,13 @@ def test_rows_of_unlike_widths_are_refused_on_all(job: Job) -> None:
     assert {(type(error), error.tensor) for error in errors} == {(ringsum.BadInput, "table")}
 
 
-def test_a_whole_table_may_come_before_a_member_has_begun(job: Job) -> None:
-    """It is more than a member keeps of any dense step's early frames."""
-    height, width = 1 << 15, 512
-    rings = job.found(2, {"table": (stand_in_size(height, width),)}, exact=["table"])
+def test_every_member_may_give_the_whole_table(job: Job) -> None:
+    height, width = 1 << 14, 512
+    rings = job.found(4, {"table": (stand_in_size(height, width),)}, exact=["table"])
     rows = {"table": Rows(np.arange(height), np.ones((height, width), np.float32))}
-    first = job.start(step, rings[0], rows)
-    until(lambda: rings[0].bytes_sent > 1 << 24)
-    for each in (step(rings[1], rows), first.result()):
-        assert (each.sums["table"].values == 2).all() and each.report.attempts == 1
+    for each in job.each(rings, lambda ring: step(ring, rows)):
+        sums = each.sums["table"].values
+        assert sums.shape == (height, width) and (sums == 4).all() and each.report.attempts == 1
 
 
 @pytest.mark.parametrize("settings", [{"straggler_wait": 0.2}, {"step_timeout": 1}], ids=str)

@@ -85,8 +85,6 @@ pub struct Settings {
     pub shape: Box<dyn Shape + Send>,
     /// Of a whole gradient in float32.
     pub gradient_bytes: usize,
-    /// The most that a step's frames may carry besides, as a table's rows.
-    pub rows_bytes: usize,
     pub schedule: Schedule,
     pub timing: Timing,
     pub join_timeout: Duration,
@@ -167,7 +165,7 @@ impl<B: Backend> Worker<B> {
         let mut inquiry = Inquiry::default();
         inquiry.link.is_fatal = view.is_lockstep || !settings.shares_model;
         Self {
-            exchange: Reduction::new(settings.gradient_bytes + settings.rows_bytes),
+            exchange: Reduction::new(settings.gradient_bytes),
             delivery: Delivery::new(consensus.position(), settings.gradient_bytes),
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),

@@ -30,7 +30,7 @@ use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 use self::transfer::TransferLines;
 use crate::Error;
-use crate::backend::{Outputs, ROWS_EXPANSION, Workspace};
+use crate::backend::{Outputs, Workspace};
 use crate::config::Config;
 use crate::job_config::JobConfig;
 use crate::net::{Acceptor, Inbound, Links};
@@ -120,14 +120,10 @@ pub fn new_worker(
     workspace: &Arc<RwLock<Workspace>>,
 ) -> Worker<Workspace> {
     let (gradient_bytes, result_bytes) = sizes(workspace.read().codec.layout());
-    let exact = config.tensors.iter().filter(|tensor| tensor.exact);
     let settings = Settings {
         job: config.job.clone(),
         shape: Box::new(workspace.read().shape()),
         gradient_bytes,
-        rows_bytes: ROWS_EXPANSION
-            * size_of::<f32>()
-            * exact.map(|it| it.value_count()).sum::<usize>(),
         schedule: config.schedule,
         timing: config.timing,
         join_timeout: config.join_timeout,

@@ -79,7 +79,6 @@ impl Process {
             job: "simulated".to_owned(),
             shape: Box::new(Blocks(scenario.blocks)),
             gradient_bytes: 0,
-            rows_bytes: 0,
             schedule: scenario.schedule,
             timing: scenario.timing,
             join_timeout: scenario.join_timeout,

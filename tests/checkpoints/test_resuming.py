@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from ringsum.checkpoints import Changed, Damaged, Folder, Refused, layout, resuming
+from ringsum.core.rows import stand_in_size
 from simulated_run import assert_at, assert_readable
 
 both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
@@ -17,7 +18,8 @@ both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
 @pytest.fixture
 def small_parts(monkeypatch):
     monkeypatch.setattr(layout, "SLICE_BYTES", 20_000)
-    monkeypatch.setattr(resuming, "_FEWEST_VALUES", 3_000)
+    monkeypatch.setattr(resuming, "_ROW_BYTES", 1_000)
+    monkeypatch.setattr(resuming, "_FEWEST_VALUES", stand_in_size(9, 250))  # 9,000 bytes a round.
 
 
 @both_kinds

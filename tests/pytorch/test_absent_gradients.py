@@ -114,6 +114,30 @@ def test_no_part_of_a_sparse_gradient_falls_on_rows_that_nobody_touched(job, wra
 
     (model,) = wrap(Table(100, 24, sparse=True), 1)
     delivered = sum(step(job, [model], torch.tensor([row]))[0].to_dense() for row in range(20))
-    undelivered = next(v for k, v in model.ring.residuals().items() if k == "0:weight")
     submitted = (torch.arange(100) < 20)[:, None] * torch.arange(1.0, 25.0)
-    assert (delivered + torch.from_numpy(undelivered) - submitted).norm() < 1e-3
+    assert delivered.equal(submitted)
+
+
+@pytest.mark.parametrize("dense_on", [(), (1,), (0, 1, 2)], ids=str)
+def test_a_tables_average_is_dense_if_any_workers_gradient_was(job, wrap, dense_on):
+    class Tied(nn.Embedding):
+        def forward(self, rank):
+            loss = super().forward(torch.tensor([5, 5, 90 - rank])).sum()
+            return loss + self.weight.sum() if rank in dense_on else loss
+
+    models = wrap(Tied(100, 24, sparse=True), 3)
+    expected = torch.full((100, 24), len(dense_on) / 3)
+    expected[5] += 2
+    expected[88:91] += 1 / 3
+    job.each(range(3), lambda rank: models[rank](rank).backward())
+    for average in (model.module.weight.grad for model in models):
+        assert average.is_sparse == (not dense_on)
+        torch.testing.assert_close(average.to_dense(), expected)
+
+
+def test_only_the_rows_of_a_table_that_are_in_use_travel(job, wrap):
+    models = wrap(nn.Embedding(50_000, 64, sparse=True), 2)
+    job.each(models, lambda model: model(torch.arange(10)).sum().backward())
+    before = models[0].ring.bytes_sent
+    job.each(models, lambda model: model(torch.arange(100)).sum().backward())
+    assert models[0].ring.bytes_sent - before < 3 * 100 * 64 * 4

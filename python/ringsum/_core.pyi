@@ -140,7 +140,7 @@ class RawStep:
     flushed: bool
     is_owed: bool
     absent: list[int]
-    rows: list[tuple[int, _Array, _Array]]
+    rows: list[tuple[int, Any, Any]]
     attempts: int
     measures: list[list[float]]
     totals: list[float]

@@ -48,8 +48,8 @@ class Report:
     def error(self) -> float:
         """The squared error of this step's sums, over the energy of the true sums.
 
-        Later steps make up for it. If workers' gradients cancel, the true sums may be too small to
-        measure. It then stops at a quarter of the root of the number of values, and at least 16.
+        Later steps make up for it. It is an estimate: to about 3% on usual gradients, and to 15%
+        if a few hundred values hold the error. If the true sums are zero, it is at least 16.
         """
         return self._raw.error if self._raw.summary or self.attempts else math.nan
 
@@ -72,6 +72,13 @@ class Report:
     def norm(self) -> float:
         """Of all the sums, but for the exact tensors'."""
         return math.sqrt(self._raw.totals[_SUM])
+
+    @property
+    def split(self) -> dict[str, float]:
+        """The average member's seconds since the last step: for its "data" and "compute", waiting
+        for "others" and for the "sum", and in its "update". See `Ring.note_times`."""
+        parts = "data", "compute", "others", "sum", "update"
+        return dict(zip(parts, self._raw.split or [math.nan] * len(parts), strict=True))
 
     @property
     def last_in(self) -> tuple[str, float] | None:
@@ -124,4 +131,4 @@ class Step:
     absent: frozenset[str] = field(default=frozenset(), repr=False)
     """The tensors that no member added. Unless the step is `flushed`, their sums are zero."""
     is_owed: bool = field(default=False, repr=False)
-    """For `ringsum.torch`: it was an owed round, which has no members and no sums."""
+    """It was an owed round, which has no members and no sums. See `Ring.request_owed_round`."""

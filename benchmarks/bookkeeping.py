@@ -31,8 +31,8 @@ def time_rounds(data: Data, workers: int) -> float:
             tuple(own.digests[0]),
             ended=dice.random(MICRO_BATCHES) < ODD_SHARE,
             checksums=dice.integers(1 << 32, size=MICRO_BATCHES),
-            details={"draws": 2} if dice.random() < ODD_SHARE else {},
-            paces=[int(dice.integers(60, 70))],
+            taken=2 if dice.random() < ODD_SHARE else MICRO_BATCHES,
+            seconds=dice.uniform(0.2, 0.4),
         )
 
     def crowded(rounds: Rounds, exchange: Any, step: Any) -> None:

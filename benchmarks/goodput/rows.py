@@ -1,9 +1,12 @@
 """The jobs that are measured. All have the reference job's ratio of compute to wire."""
 
+import random
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import astuple, dataclass, field, replace
+from functools import cache
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from ringsum.lab import Fleet, Topology
 
 if TYPE_CHECKING:
@@ -13,6 +16,7 @@ STEP_SECONDS = 1.5
 """Of compute. A third of each batch's is its forward pass."""
 BITS_A_SECOND_FOR_A_VALUE = 10e9 / 1.2e9
 ITEMS = 2_000_000
+UTTERANCES, BATCH_SECONDS = 200_000, 200.0
 
 
 def even_data(row: "Row", seed: int) -> "Batches":
@@ -23,6 +27,40 @@ def even_data(row: "Row", seed: int) -> "Batches":
 
 def even_cost(row: "Row", seed: int, items: list[int]) -> float:
     return STEP_SECONDS / row.micro_batches
+
+
+def noisy_cost(row: "Row", seed: int, items: list[int]) -> float:
+    """It varies by 25%, and nothing tells the job."""
+    dice = random.Random(f"{seed} {items}")
+    return even_cost(row, seed, items) * dice.lognormvariate(-(0.25**2) / 2, 0.25)
+
+
+@cache
+def durations(seed: int) -> Any:
+    """Seconds of utterances: 12 on average, and up to 40."""
+    return np.random.default_rng(seed).gamma(4, 3, UTTERANCES).clip(0.3, 40)
+
+
+def speech(row: "Row", seed: int) -> "Batches":
+    from ringsum.torch import Batches
+
+    return Batches.by_duration(range(UTTERANCES), durations(seed), BATCH_SECONDS, list)
+
+
+@dataclass(frozen=True)
+class SpeechCost:
+    """A batch's time, as shares of three kinds of work in an average batch."""
+
+    frames: float
+    attention: float
+    items: float
+
+    def __call__(self, row: "Row", seed: int, items: list[int]) -> float:
+        seconds = durations(seed)
+        longest, count = seconds[items].max(), len(items)
+        # An average batch is 192 s when padded, has 16 items, and its longest has 15.7 s.
+        kinds = count * longest / 192, count * longest**2 / 192 / 15.7, count / 15.5
+        return even_cost(row, seed, items) * np.dot(kinds, astuple(self)).item()
 
 
 @dataclass(frozen=True)
@@ -54,9 +92,18 @@ class Row:
 
 ONE_PASS = Row(0.96, workers=256, values=2_400_000)
 FOUR_PASSES = Row(0.86, workers=64, values=9_600_000, micro_batches=4)
+UNEVEN = Row(0.95, 64, 16_384, micro_batches=4, data=speech, cost=SpeechCost(0.4, 0.6, 0), steps=20)
+"""Its batches' costs vary by 25%."""
+NOISY = replace(UNEVEN, goal=0.9, data=even_data, cost=noisy_cost, run={"step_seconds": 1.73})
+SPEECH = replace(UNEVEN, goal=0.84, workers=24, values=9_600_000, cost=SpeechCost(0.45, 0.5, 0.05))
 
 ROWS = {
     "one-pass": ONE_PASS,
     "four-passes": FOUR_PASSES,
     "carry": replace(FOUR_PASSES, goal=0.96, run={"carry": True}),
+    "uneven": UNEVEN,
+    "uneven-by-items": replace(UNEVEN, cost=SpeechCost(0.7, 0, 0.3)),
+    "uneven-constant": replace(UNEVEN, run={"batches_per_step": 250}),
+    "noisy": NOISY,
+    "speech": SPEECH,
 }

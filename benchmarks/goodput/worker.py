@@ -67,8 +67,10 @@ class Script:
         row, known = self.row, inspect.signature(Job.run).parameters
         if unknown := row.run.keys() - known:
             print(f"this release lacks {sorted(unknown)}, and runs without", file=sys.stderr)
-        options = {"micro_batches": row.micro_batches, "steps": row.warm_up + row.steps}
-        options |= {key: value for key, value in row.run.items() if key in known}
+        options = {key: value for key, value in row.run.items() if key in known}
+        if not options.keys() & {"batches_per_step", "step_seconds"}:
+            options["micro_batches"] = row.micro_batches
+        options["steps"] = row.warm_up + row.steps
         self.job.run(self.loss, row.data(row, self.seed), update=self.update, **options)
 
     def gradient(self, items: list[int], layer: int) -> Tensor:

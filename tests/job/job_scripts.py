@@ -28,6 +28,8 @@ class Script:
     steps, epochs, micro_batches = None, 3, 2
     carry = False
     options = {}
+    way = {}
+    """More arguments of `job.run`."""
     faults = ()
     """Each is a worker, a place in the script, the first step at which it is due, and a signal."""
     is_replay = False
@@ -103,7 +105,8 @@ class Script:
         if self.steps is None and self.epochs is None:
             self.job.every(lambda: time.sleep(0.02), steps=1)
         ends = {"steps": self.steps, "epochs": self.epochs, "carry": self.carry}
-        self.job.run(losses, self.data(), update=updates, micro_batches=self.micro_batches, **ends)
+        way = {"micro_batches": self.micro_batches, **self.way}
+        self.job.run(losses, self.data(), update=updates, **way, **ends)
         torch.save(self.outcome(), f"{self.name}.pt")
 
     def _recording(self, turn, loss, update):

@@ -11,6 +11,7 @@ import pytest
 from ringsum.job import Batches, BatchId, JobError, Stream
 from ringsum.job.data import Catalogue
 from ringsum.job.ledger import Ledger
+from ringsum.job.quotas import Quotas
 from ringsum.job.seeds import Permutation
 
 LENGTHS = [1, 9, 3, 30, 1, 1, 7, 12, 2, 5, 18]
@@ -19,27 +20,36 @@ LENGTHS = [1, 9, 3, 30, 1, 1, 7, 12, 2, 5, 18]
 class Table:
     """Plays rounds as a job does. A shard is the number of its batches."""
 
-    def __init__(self, data, draws=2, turns=1, epochs=3):
+    def __init__(self, data, draws=2, turns=1, epochs=3, **way):
         self.catalogue = Catalogue(data, 0, "train", is_training=True)
-        self.ledger = Ledger(self.catalogue, draws, turns, epochs)
+        self.ledger = Ledger(self.catalogue, Quotas(draws, **way), turns, epochs)
         self.turns, self.step, self.turn = turns, 0, 0
 
-    def play(self, crew, present):
+    def play(self, crew, present, takes=lambda name, most: most, seconds=lambda name, due: 0.0):
         """Returns the batches that the workers drew, once the ledger has derived the same."""
         ledger, catalogue, when = self.ledger, self.catalogue, (self.step, self.turn)
 
         def is_last(batch):
             return batch.position + 1 == catalogue.unit(batch)
 
-        draws = {name: ledger.draw(name, *when, is_last) for name in present}
+        taken = {name: takes(name, ledger.quota(name)) for name in present}
+        draws = {name: ledger.draw(name, *when, is_last, taken[name]) for name in present}
         draws = {name: each for name, each in draws.items() if each[0]}
-        ended = np.array([each for _, each in draws.values()])
-        counted = ledger.count(ledger.seats_of(draws), ended, *when).tolist()
-        derived = sorted((ledger.seats[seat], BatchId(*batch)) for seat, *batch in counted)
+        self.members = {name: due for name, (due, _) in draws.items()}
+        ended = np.zeros((len(draws), max(taken.values(), default=0)), bool)
+        for row, (_, each) in zip(ended, draws.values(), strict=True):
+            row[: len(each)] = each
+        played = ledger.seats_of(draws), np.array([*map(taken.get, draws)], int)
+        if not self.turn:
+            ledger.time(*played, np.array([seconds(*each) for each in self.members.items()]))
+        counted = ledger.count(*played, ended, *when)
+        if not self.turn:
+            ledger.quotas.hear(self.step, counted[:, 0], ledger.flags_of(present))
+        derived = sorted((ledger.seats[seat], BatchId(*batch)) for seat, *batch in counted.tolist())
         assert derived == sorted((k, b) for k, (due, _) in draws.items() for b in due)
-        ledger.seat(crew, present)
-        ledger.deal()
+        ledger.seat(crew, present, [*taken.values()])
         self.step, self.turn = divmod(self.step * self.turns + self.turn + 1, self.turns)
+        ledger.deal(self.step)
         return [batch for _, batch in derived]
 
 

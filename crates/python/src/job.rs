@@ -6,17 +6,17 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 
-const EPOCH: usize = 0;
+pub const EPOCH: usize = 0;
 const UNIT: usize = 1;
-const CHECKSUM: usize = 2;
+pub const CHECKSUM: usize = 2;
 const POSITIONS: usize = 3;
 /// Every value of an empty slot.
-const NONE: i64 = 1 << 62;
+pub const NONE: i64 = 1 << 62;
 
 /// By seat, source, slot and column.
-type Hands<'py> = PyReadwriteArray4<'py, i64>;
+pub type Hands<'py> = PyReadwriteArray4<'py, i64>;
 
-fn shape_and_values<'a>(hands: &'a mut Hands<'_>) -> PyResult<([usize; 4], &'a mut [i64])> {
+pub fn shape_and_values<'a>(hands: &'a mut Hands<'_>) -> PyResult<([usize; 4], &'a mut [i64])> {
     let view = hands.as_array_mut();
     let shape = view.dim().into();
     Ok((shape, view.into_slice().ok_or_else(|| PyValueError::new_err("hands are not in C order"))?))
@@ -26,8 +26,8 @@ fn shape_and_values<'a>(hands: &'a mut Hands<'_>) -> PyResult<([usize; 4], &'a m
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct Turn {
-    step: u64,
-    draws: usize,
+    /// The step's first draw, counted over all steps.
+    tick: u64,
     /// The one whose turn it is.
     optimizer: usize,
     playable_epoch: i64,
@@ -47,7 +47,7 @@ impl Turn {
 
     /// `next` has the position that is next drawn in each slot of one source, or `NONE`.
     fn slot(&self, next: &[i64], draw: usize, tick: u64) -> Option<usize> {
-        let Some(lanes) = self.lanes else { return (next[draw] != NONE).then_some(draw) };
+        let Some(lanes) = self.lanes else { return (*next.get(draw)? != NONE).then_some(draw) };
         let mut held = (0..next.len()).filter(|&slot| next[slot] != NONE).take(lanes);
         let lane = tick.checked_rem(held.clone().count() as u64)?;
         held.nth(lane as usize)
@@ -59,7 +59,7 @@ impl Turn {
 /// Every turn of a step draws the same batches. One is due if the turn before has had it, and this
 /// one has not. So one whose worker was lost between two turns has only the later ones elsewhere.
 ///
-/// `hands` and `most` begin at `first_seat`. `checksums` has a row for each of `seats`. So has
+/// `hands` begins at `first_seat`. `most` and `checksums` have a row for each of `seats`. So has
 /// `ends`, which says whether a draw ended its shard, unless it is a function that finds that out.
 #[pyfunction]
 pub fn play_hands<'py>(
@@ -81,13 +81,14 @@ pub fn play_hands<'py>(
     let position =
         |card: &[i64]| if card[EPOCH] <= turn.playable_epoch { card[columns - 1] } else { NONE };
     let mut next: Vec<i64> = values.chunks_exact(columns).map(position).collect();
-    let (mut due, mut due_so_far) = (vec![[NONE; 4]; count * turn.draws], vec![0; count]);
-    for draw in 0..turn.draws {
-        let tick = turn.step * turn.draws as u64 + draw as u64;
+    let draws = most.iter().max().map_or(0, |&most| most as usize);
+    let (mut due, mut due_so_far) = (vec![[NONE; 4]; count * draws], vec![0; count]);
+    for draw in 0..draws {
+        let tick = turn.tick + draw as u64;
         for (row, &seat) in seats.iter().enumerate() {
             let hand = (seat - first_seat) as usize;
             let start = (hand * sources + turn.source(seat, tick)) * slots;
-            let may_draw = (draw as i64) < most[hand];
+            let may_draw = (draw as i64) < most[row];
             let place = match turn.slot(&next[start..][..slots], draw, tick) {
                 Some(slot) if may_draw => start + slot,
                 _ => continue,
@@ -106,7 +107,7 @@ pub fn play_hands<'py>(
             if let Some(checksums) = &checksums {
                 card[CHECKSUM] = checksums[[row, due_so_far[hand]]];
             }
-            due[hand * turn.draws + draw] = [seat, card[EPOCH], card[UNIT], at];
+            due[hand * draws + draw] = [seat, card[EPOCH], card[UNIT], at];
             due_so_far[hand] += 1;
             card[POSITIONS + own] = at + 1;
             if is_last && POSITIONS + own == columns - 1 {
@@ -173,21 +174,42 @@ pub fn fill_hands(
     Ok(())
 }
 
-/// The first `size` bytes of all notes in a row, and by name the rest of those that have more.
+/// Cuts up notes. Each has a head of `size` bytes, which begins with two for each process's number
+/// of draws, and then `draw_size` bytes for each draw.
+///
+/// Returns the heads in a row, all processes' draws padded to one length, and by name the rest of
+/// the notes that have more.
 #[pyfunction]
 pub fn split_notes<'py>(
     notes: &Bound<'py, PyDict>,
     size: usize,
-) -> PyResult<(Vec<u8>, Bound<'py, PyDict>)> {
+    processes: usize,
+    draw_size: usize,
+) -> PyResult<(Vec<u8>, Vec<u8>, Bound<'py, PyDict>)> {
     let (mut heads, rests) = (Vec::with_capacity(notes.len() * size), PyDict::new(notes.py()));
+    let (mut draws, mut lengths) = (Vec::new(), Vec::new());
     for (name, note) in notes {
-        let parts = note.cast::<PyBytes>()?.as_bytes().split_at_checked(size);
-        let (head, rest) =
-            parts.ok_or_else(|| PyValueError::new_err(format!("{name}'s note is too short")))?;
+        let mut rest = note.cast::<PyBytes>()?.as_bytes();
+        let mut cut = |size| {
+            let part = rest.split_off(..size);
+            part.ok_or_else(|| PyValueError::new_err(format!("{name}'s note is too short")))
+        };
+        let head = cut(size)?;
         heads.extend_from_slice(head);
+        for taken in head.chunks_exact(2).take(processes) {
+            let part = cut(usize::from(u16::from_le_bytes([taken[0], taken[1]])) * draw_size)?;
+            draws.extend_from_slice(part);
+            lengths.push(part.len());
+        }
         if !rest.is_empty() {
             rests.set_item(name, rest)?;
         }
     }
-    Ok((heads, rests))
+    let (longest, mut start) = (lengths.iter().copied().max().unwrap_or(0), 0);
+    let mut padded = vec![0; lengths.len() * longest];
+    for (row, length) in lengths.into_iter().enumerate() {
+        padded[row * longest..][..length].copy_from_slice(&draws[start..][..length]);
+        start += length;
+    }
+    Ok((heads, padded, rests))
 }

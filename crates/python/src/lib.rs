@@ -6,6 +6,7 @@ mod caller;
 mod collector;
 mod config;
 mod coordinator;
+mod dealing;
 mod desk;
 mod digest;
 mod fork;
@@ -42,6 +43,9 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(bus::stream_copy, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(dealing::deal_evenly, module)?)?;
+    module.add_function(wrap_pyfunction!(dealing::share_out, module)?)?;
+    module.add_function(wrap_pyfunction!(dealing::time_seats, module)?)?;
     module.add_function(wrap_pyfunction!(job::fill_hands, module)?)?;
     module.add_function(wrap_pyfunction!(job::play_hands, module)?)?;
     module.add_function(wrap_pyfunction!(job::split_notes, module)?)?;

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from torch.utils.data import IterableDataset, default_collate
 
 from ringsum.job.contents import Contents
+from ringsum.job.costs import Cost, Costs, Sizes
 from ringsum.job.data import (
     Computed,
     Data,
@@ -21,7 +22,7 @@ from ringsum.job.data import (
     versioned,
 )
 from ringsum.job.errors import JobError, exiting_if_broken, whole
-from ringsum.job.seeds import Permutation
+from ringsum.job.seeds import Integers, Permutation
 
 Order = Callable[[int, int], Iterable[Any]]
 
@@ -43,6 +44,10 @@ class Batches(Data):
         drop_on: Exceptions of a read that mean a corrupt item. Its batch is then dropped. After
             any other, the read is tried again for ten minutes, and then the job fails.
         leave_out: The indices of items that are not to be read. Their batches are smaller.
+        durations: Each item's length, in any unit. The job then shares out each step's batches so
+            that all workers take the same time.
+        cost: Makes that exact. It is given arrays of some batches' numbers of items, longest
+            durations and total durations, and gives their times, in any unit.
     """
 
     is_indexed = True
@@ -60,6 +65,8 @@ class Batches(Data):
         version: str | float | None = None,
         drop_on: DropOn = (),
         leave_out: Iterable[Any] = (),
+        durations: ArrayLike | None = None,
+        cost: Cost | None = None,
     ) -> None:
         is_sized = isinstance(dataset, Sized)
         has_items = hasattr(dataset, "__getitem__") and not isinstance(dataset, IterableDataset)
@@ -85,6 +92,11 @@ class Batches(Data):
                 f"{why}. Give Batches ids=, with a name for each item, such as its utterance's id "
                 "or its path. By those it checks that every worker has all of the same data"
             )
+        if cost is not None and (durations is None or not callable(cost)):
+            raise JobError(
+                "cost= takes a function of (items, longest, total), and needs durations="
+            )
+        self._costs = None if durations is None else Costs(dataset, durations, cost)
         self._left_out = frozenset(as_list("leave_out", leave_out))
         if isinstance(dataset, Mapping) or not callable(size) or isinstance(size, _Buckets):
             indices = dataset.keys() if isinstance(dataset, Mapping) else range(len(dataset))
@@ -101,6 +113,7 @@ class Batches(Data):
             contents=contents,
             may_be_names=collate is not default_collate
             and not (contents and contents.first_floats),
+            shapes=self._costs.shapes if self._costs else None,
             is_unnamed=ids is None and collate is not default_collate and _has_numbers(dataset),
             dataset=None if callable(size) else dataset,
         )
@@ -132,7 +145,7 @@ class Batches(Data):
                 f"within max_duration={max_duration}. Filter the dataset, or raise that"
             )
         order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
-        return cls(dataset, order, collate, **options)
+        return cls(dataset, order, collate, durations=seconds, **options)
 
     def _list(self, listing: Listing) -> Iterable[Any]:
         seed, epoch, is_training, length = listing
@@ -142,10 +155,20 @@ class Batches(Data):
             return size(seed, epoch)
         items = range(len(self._dataset) if length is None else length)
         count = -(-len(items) // size)
-        if not (is_training if self._shuffle is None else self._shuffle):
-            return Computed(count, lambda at: list(items[at * size : (at + 1) * size]))
-        order = Permutation(len(items), seed, epoch)
-        return Computed(count, lambda at: order.between(at * size, (at + 1) * size).tolist())
+        order = None
+        if is_training if self._shuffle is None else self._shuffle:
+            order = Permutation(len(items), seed, epoch)
+
+        def between(start: int, stop: int) -> Integers:
+            stop = min(stop * size, len(items))
+            return order.between(start * size, stop) if order else np.arange(start * size, stop)
+
+        def sizes(start: int, stop: int) -> Sizes:
+            assert self._costs
+            counts = np.minimum(len(items) - np.arange(start, stop) * size, size)
+            return self._costs.sizes(between(start, stop), counts)
+
+        return Computed(count, lambda at: between(at, at + 1).tolist(), sizes)
 
     def _read(self, indices: Any) -> Iterator[Any]:
         indices = indices.tolist() if hasattr(indices, "tolist") else list(indices)
@@ -186,6 +209,8 @@ class _Buckets:
         self._sizes = [int(most // seconds[group].max()) for group in self._items]
         counts = [-(-len(g) // size) for g, size in zip(self._items, self._sizes, strict=True)]
         self._starts = np.cumsum([0, *counts])
+        kinds = [(len(group), seconds[group].max(), seconds[group].mean()) for group in self._items]
+        self._counts, self._longest, self._means = map(np.array, zip(*kinds, strict=True))
         self._seconds, self._most = seconds, most
         self.digest = digest_of([self._items, self._sizes])
 
@@ -211,4 +236,14 @@ class _Buckets:
             start = int(number - self._starts[bucket]) * size
             return self._items[bucket][within[bucket].between(start, start + size)].tolist()
 
-        return Computed(count, batch)
+        def sizes(start: int, stop: int) -> Sizes:
+            """A bucket's items are taken to be as long as its longest."""
+            numbers = order.between(start, stop)
+            bucket = np.searchsorted(self._starts, numbers, side="right") - 1
+            size = np.take(self._sizes, bucket)
+            counts = np.minimum(
+                size, self._counts[bucket] - (numbers - self._starts[bucket]) * size
+            )
+            return counts, self._longest[bucket], counts * self._means[bucket]
+
+        return Computed(count, batch, sizes)

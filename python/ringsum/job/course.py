@@ -11,6 +11,10 @@ class Course:
     round: int = 0
     step: int = 0
     turn: int = 0
+    total_weight: float | None = 0.0
+    """Of all steps. It is unknown if an earlier release or another script has made some."""
+    step_weight: float = 0.0
+    """Of the first turn of the step under way."""
     has_updated: bool = False
     """In an earlier turn of this step."""
     lacks_weight: bool = False
@@ -49,4 +53,5 @@ class Course:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """An earlier release may have saved more."""
+        self.total_weight = None
         vars(self).update({key: value for key, value in state.items() if key in vars(self)})

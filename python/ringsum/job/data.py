@@ -14,7 +14,7 @@ import torch
 
 from ringsum.job.contents import Contents
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.seeds import seed_everything
+from ringsum.job.seeds import Integers, seed_everything
 
 _ALONE = {"RANK": "0", "WORLD_SIZE": "1"}
 _UNITS_COMPARED = 256
@@ -79,6 +79,8 @@ class Source:
     """Of a dataset that has no version."""
     may_be_names: bool = False
     """Its items have no floats, and go through the script's `collate`, which may read files."""
+    shapes: Callable[[Any, int, int], Integers] | None = None
+    """Given an epoch's units, and a span of them, says what each will cost. See `costs.py`."""
     is_unnamed: bool = False
     """Nothing that the script has declared would show a rank's part. See `terms.py`."""
     dataset: Sized | None = None
@@ -101,8 +103,9 @@ class Data:
 class Computed(Sequence[Any]):
     """A list whose items are computed when they are asked for."""
 
-    def __init__(self, length: int, item: Callable[[int], Any]) -> None:
-        self._places, self._item = range(length), item
+    def __init__(self, length: int, item: Callable[[int], Any], sizes: Any = None) -> None:
+        self._places, self._item, self.sizes = range(length), item, sizes
+        """A quicker way to the `Sizes` of a span of batches than listing them."""
 
     def __len__(self) -> int:
         return len(self._places)
@@ -131,12 +134,12 @@ class Catalogue:
         self._digests: dict[tuple[int, int], str] = {}
 
     def count(self, source: int, epoch: int) -> int:
-        return len(self._units(source, epoch))
+        return len(self.units(source, epoch))
 
     def unit(self, batch: BatchId) -> Any:
         """The batch's indices, or its shard."""
         place, source = divmod(batch.unit, len(self.data.sources))
-        return self._units(source, batch.epoch)[place]
+        return self.units(source, batch.epoch)[place]
 
     def source(self, batch: BatchId) -> Source:
         return self.data.sources[batch.unit % len(self.data.sources)]
@@ -149,7 +152,7 @@ class Catalogue:
     def digest(self, source: int, epoch: int) -> str:
         """Of all of an epoch's units, or of some if each is computed when it is asked for."""
         if (source, epoch) not in self._digests:
-            units = self._units(source, epoch)
+            units = self.units(source, epoch)
             if type(units) not in (list, tuple, range, np.ndarray):
                 most = min(len(units), 2 if isinstance(units, Computed) else _UNITS_COMPARED)
                 places = np.linspace(0, len(units) - 1, most, dtype=int).tolist()
@@ -173,7 +176,7 @@ class Catalogue:
 
     def names(self, epoch: int) -> list[str] | None:
         """A digest of each of a stream's shards, if they are plain values."""
-        units = [*self._units(0, epoch)]
+        units = [*self.units(0, epoch)]
         return [*map(digest_of, units)] if Contents(units).is_whole else None
 
     def follow(self, epoch: int, names: list[str]) -> list[int]:
@@ -186,7 +189,7 @@ class Catalogue:
         self.forget(0, epoch + 1)
         return self.places[0, epoch]
 
-    def _units(self, source: int, epoch: int) -> Any:
+    def units(self, source: int, epoch: int) -> Any:
         if (source, epoch) not in self._listed:
             listed, places = self._list(source, epoch), self.places.get((source, epoch), ())
             if sum(place >= 0 for place in places) == len(listed):  # Or its digest is refused.

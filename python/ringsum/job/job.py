@@ -220,6 +220,11 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
+        batches_per_step: int | Callable[[int], int] | None = None,
+        # Gains 12 points of goodput where batches' times vary by 25% and no duration tells. Off
+        # since runs then do not repeat. Turn it on if workers wait for each other though none is
+        # slow. See journal/dealing-for-even-steps.md.
+        step_seconds: float | None = None,
         # Left a quarter of the exposed time. Off since it raised a speech model's loss by 0.6%, and
         # holds a second gradient. Turn it on when `wait_seconds` is well over a tenth of a step.
         # See journal/hiding-the-sum.md.
@@ -233,6 +238,9 @@ class Job:
             loss: Returns a batch's loss, or the sum of its losses and their weight.
             update: Finds the step's mean gradient in `.grad`. By default it steps the optimizer.
             micro_batches: How many batches each worker has in a step.
+            batches_per_step: Or how many the whole job has, on average, whichever workers are
+                there. It may be a function of the step.
+            step_seconds: Or for how long each worker takes batches.
             carry: The last of them is computed while the sum travels, and counts in the next step.
 
         Raises:
@@ -247,6 +255,13 @@ class Job:
         is_endless = all(source.is_endless for source in data.sources)
         if is_endless and (epochs or any(task.epochs for task in self._tasks.values())):
             raise JobError("an endless stream has no epochs; give steps= in place of epochs=")
+        ways = [micro_batches != 1 or carry, batches_per_step is not None, step_seconds is not None]
+        if sum(ways) > 1:
+            raise JobError("give only one of micro_batches=, batches_per_step= and step_seconds=")
+        if step_seconds is not None and not 0 < number(step_seconds) < math.inf:
+            raise JobError(f"step_seconds must be above 0, and is {step_seconds!r}")
+        if not callable(batches_per_step):
+            batches_per_step = whole_or_none("batches_per_step", batches_per_step)
         recipe = Recipe(
             self._objects,
             self._objects | self._meanings,
@@ -259,6 +274,10 @@ class Job:
             whole_or_none("steps", steps),
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
+            batches_per_step,
+            None
+            if self._drill or not step_seconds
+            else float(step_seconds),  # A drill must repeat.
             bool(carry),
             **self._settings,
             processes=replica.size if replica else 1,
@@ -306,6 +325,18 @@ class Job:
             return 0
         training = self._running[0].training
         return training.update.epoch if training.update else training.ledger.epoch
+
+    @property
+    def total_weight(self) -> float:
+        """The sum of the weights of the steps that `step` counts, as for a schedule by frames."""
+        self._check_process()
+        total = self._running[0].course.total_weight if self._running else 0.0
+        if total is None:
+            raise JobError(
+                "job.total_weight is unknown, since this job's first steps were made by an earlier "
+                "ringsum or another script. Add job.weight up in update(), and keep that in state="
+            )
+        return total
 
     def request(self, what: str) -> None:
         """Asks for a "save", a "pause" or a "stop". One worker may, from any thread or handler."""

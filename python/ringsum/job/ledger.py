@@ -7,26 +7,28 @@ its last batch has counted, which is why each batch counts once. All hands are o
 round's loops over workers are native. Each process of a replica has its own *seat*, and so a hand.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from bisect import bisect
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core.names import by_number
 from ringsum.job.data import BatchId, Catalogue, alone
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.order import Checksums
+from ringsum.job.quotas import Flags, Quotas
 from ringsum.job.seeds import Integers, Permutation, number_of
 
-Flags = NDArray[np.bool_]
-
 _EPOCH, _UNIT, _CHECKSUM, _POSITIONS = 0, 1, 2, 3
-"""A card's columns, as in crates/python/src/job.rs."""
+"""A card's columns, as in crates/python/src/job.rs. An indexed card's checksum is its shape."""
 _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
 _MOST_SHARDS_A_STEP = 8
+_TICKS_A_STEP = 1009
+"""If a step has no fixed number. A prime, so that steps begin in all lanes by turns."""
 _MOST_ROUNDS_UNREAD = 64
 """A shard then goes to another worker, which must read past its first part."""
 _SAVED = ("seats", "present", "epoch", "to_skip", "hands", "pool", "cursors", "orders", "lineage")
@@ -40,18 +42,18 @@ class Ledger:
     def __init__(
         self,
         catalogue: Catalogue,
-        draws: int,
+        quotas: Quotas,
         turns: int,
         epochs: int | None,
         processes: int = 1,
         *,
         has_epoch_tasks: bool = False,
     ) -> None:
-        """Each seat has `draws` batches in a step, on which `turns` optimizers take turns."""
+        """So many optimizers take `turns` on each batch."""
         self.processes = self._seats_each = processes
         """A worker has so many seats in a row. A checkpoint's may have had another number."""
         sources = catalogue.data.sources
-        self._catalogue, self._draws, self._turns = catalogue, draws, turns
+        self._catalogue, self.quotas, self._turns = catalogue, quotas, turns
         self._is_indexed = catalogue.data.is_indexed
         is_listed_anew = len(sources) == 1 and sources[0].is_listed_anew
         self._overlaps = not (self._is_indexed or (is_listed_anew and has_epoch_tasks))
@@ -62,8 +64,7 @@ class Ledger:
         self._shares = np.cumsum([source.weight for source in sources])[:-1] * 2.0**64
         self._lanes = max(1, catalogue.data.num_workers)
         """How many shards of a source a worker reads by turns."""
-        shards = max(self._lanes + 1, min(draws, _MOST_SHARDS_A_STEP))
-        self._shape = len(sources), 2 * draws if self._is_indexed else shards, _POSITIONS + turns
+        self._shape = len(sources), self._slots, _POSITIONS + turns
 
         self._set_seats([])
         self.present: Flags = np.zeros(0, bool)
@@ -87,12 +88,20 @@ class Ledger:
         """By seat: the rounds that lacked its shards, less those that had them."""
         self.epochs_dealt = 0.0
         """For the progress bar."""
-        self.fewer: Mapping[str, int] = {}
-        """How many batches slow seats have drawn, in the round that is being applied."""
+        self._taken = np.zeros(0, np.int64)
+        """How many draws each seat has said that it takes, in the round that is being applied."""
         self.seeking: set[str] = set()
         """The seats that are reading past the first part of a shard, in that round."""
         self.withheld: Sequence[BatchId] = ()
         """Their cards go to no other worker in this round's deal."""
+
+    @property
+    def _slots(self) -> int:
+        """A hand has enough for the next step and the one after, which loaders read ahead."""
+        draws = self.quotas.draws
+        return (
+            2 * draws if self._is_indexed else max(self._lanes + 1, min(draws, _MOST_SHARDS_A_STEP))
+        )
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
@@ -111,10 +120,12 @@ class Ledger:
         self._catalogue.items, self._catalogue.places = state.get("items"), state.get("places", {})
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
         self._set_seats(self.seats)
+        self._shape = self._shape[0], self.hands.shape[2], self._shape[2]
 
     def marks(self) -> list[Any]:
         """What workers compare in every round."""
-        return [self.hands, self.pool, self.cursors, b"%d %d" % (self.lineage, self.to_skip)]
+        numbers = b"%d %d" % (self.lineage, self.to_skip)
+        return [self.hands, self.pool, self.cursors, self.quotas.most, numbers]
 
     @property
     def has_other_turns(self) -> bool:
@@ -128,6 +139,9 @@ class Ledger:
             self._seats_each = self.processes
             self._set_seats([])
             self.hands, self.present = self.hands[:0], self.present[:0]
+        self.quotas.resume(len(self.seats))
+        if self.quotas.is_fixed:
+            self._shape = self._shape[0], self._slots, self._shape[2]
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
@@ -205,6 +219,13 @@ class Ledger:
             self._looked_up = names, seats.reshape(-1)
         return self._looked_up[1]
 
+    def flags_of(self, workers: list[str]) -> Flags:
+        """For each seat, whether it is of one of these workers. Not all of them may be seated."""
+        flags = np.zeros(len(self.seats), bool)
+        is_seated = self._crew.issuperset(workers)
+        flags[self.all_seats_of(workers if is_seated else self._crew.intersection(workers))] = True
+        return flags
+
     def lacking_in(self, crew: frozenset[str]) -> list[str]:
         """The workers that are seated, and have left."""
         if crew == self._crew:
@@ -227,6 +248,9 @@ class Ledger:
         return [seat_of(name, rank) for name in workers for rank in range(self.processes)]
 
     # ---- Work: one worker's view, which changes nothing
+
+    def quota(self, name: str) -> int:
+        return int(self.quotas.most[self._seat_of[name]]) if name in self._seat_of else 0
 
     def held(self, name: str) -> list[BatchId]:
         """The next batch of each card in a worker's hand."""
@@ -251,15 +275,15 @@ class Ledger:
         fronts = self._next_batches(self.hands[self._seat_of[name], :, : self._lanes + 1])
         return [
             BatchId(epoch, unit, position + ahead)
-            for ahead in range(2 * self._draws // self._lanes + 1)
+            for ahead in range(2 * self.quota(name) // self._lanes + 1)
             for epoch, unit, position in fronts
         ]
 
     def draw(
-        self, name: str, step: int, turn: int, is_last: Callable[[BatchId], bool], most: int = _NONE
+        self, name: str, step: int, turn: int, is_last: Callable[[BatchId], bool], most: int
     ) -> tuple[list[BatchId], Flags]:
         """A worker's batches, and all that `count` cannot derive: which draws ended a shard."""
-        ended = np.zeros(self._draws, bool)
+        ended = np.zeros(most, bool)
         if name not in self._seat_of:
             return [], ended
 
@@ -270,29 +294,56 @@ class Ledger:
         hand = self.hands.take([seat := self._seat_of[name]], axis=0)
         return self._play_one(hand, seat, self._turn(step, turn), ends, most), ended
 
+    def draws_for(self, batches: Iterable[BatchId], name: str, step: int, ended: Flags) -> int:
+        """The most draws of a step's first turn that give a worker no batches but these."""
+
+        def has_others(most: int) -> bool:
+            hand = self.hands.take([seat := self._seat_of[name]], axis=0)
+            return bool(
+                {*self._play_one(hand, seat, self._turn(step, 0), ended[None], most)} - {*batches}
+            )
+
+        return bisect(range(1, len(ended) + 1), False, key=has_others)
+
     def following(self, name: str, step: int, ended: Flags, most: int) -> list[BatchId]:
         """A worker's likely batches in the next step, if those that it has drawn count."""
         hand = self.hands.take([seat := self._seat_of[name]], axis=0)
         self._play_one(hand, seat, self._turn(step, 0), ended[None], most)
         for source in range(self._shape[0]):
             self._tidy(hand, source)
-        return self._play_one(hand, seat, self._turn(step + 1, 0), lambda *_: False, _NONE)
+        return self._play_one(
+            hand, seat, self._turn(step + 1, 0), lambda *_: False, self.quotas.draws
+        )
 
     # ---- Apply: the same on every worker
 
     def count(
-        self, seats: Integers, ended: Flags, step: int, turn: int, checksums: Integers | None = None
+        self,
+        seats: Integers,
+        taken: Integers,
+        ended: Flags,
+        step: int,
+        turn: int,
+        checksums: Integers | None = None,
     ) -> Integers:
         """These seats' draws have counted. Returns each batch's seat, epoch, unit and position.
 
         A seat's `checksums` are in the order of the batches that `draw` gave it.
         """
-        terms = self._turn(step, turn), ended, self._most(), checksums
-        drawn = _core.play_hands(self.hands, 0, seats, *terms)
+        drawn = _core.play_hands(
+            self.hands, 0, seats, self._turn(step, turn), ended, taken, checksums
+        )
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.end_epoch()
         return drawn
+
+    def time(self, seats: Integers, taken: Integers, seconds: Any) -> None:
+        """Before `count`, in a step's first turn."""
+        if self.quotas.per_step:
+            _core.time_seats(
+                self.hands, self._is_indexed, self.quotas.slowness, seats, taken, seconds
+            )
 
     def end_epoch(self) -> bool:
         """Moves on by one if the epoch has counted in full. A round may complete several."""
@@ -325,18 +376,24 @@ class Ledger:
         """At an epoch's end. A mix's batch has its own source's epoch, and not the job's."""
         return batch.epoch < self.epoch if self._shape[0] == 1 else not self.is_due(batch)
 
-    def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
-        """Takes back the cards of those who have left the ring, and seats those who have come."""
+    def seat(self, crew: Iterable[str], present: Iterable[str], taken: Integers) -> None:
+        """Takes back the cards of those who have left the ring, and seats those who have come.
+
+        The seats of those `present` have `taken` so many draws, or 0 if they had no such work.
+        """
         if (names := frozenset(crew)) is not self._crew and names != self._crew:
             workers = self._workers
             stays = np.array([name in names for name in workers], bool).repeat(self.processes)
             come = self.names_of(sorted(names - self._crew, key=by_number))
             self._give_back(self.hands[~stays])
+            self.quotas.reseat(stays, len(come))
             empty = np.full((len(come), *self._shape), _NONE)
             self.hands = np.ascontiguousarray(np.concatenate([self.hands[stays], empty]))
             self._set_seats(self.names_of(name for name in workers if name in names) + come)
         self.present = np.zeros(len(self.seats), bool)
-        self.present[self.all_seats_of(present)] = True
+        self.present[seats := self.all_seats_of(present)] = True
+        self._taken = np.zeros(len(self.seats), np.int64)
+        self._taken[seats] = taken
 
     def pass_on(self, names: Sequence[str]) -> None:
         """Swaps these seats' hands with those before them, of other workers if there are any."""
@@ -352,8 +409,8 @@ class Ledger:
             givers = np.roll(seats, self.processes)  # Or a hand might never leave its replica.
         self.hands[seats] = self.hands[givers]
 
-    def deal(self, *, vacated: int | None = None, may_list: bool = True) -> None:
-        """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.
+    def deal(self, step: int, *, vacated: int | None = None, may_list: bool = True) -> None:
+        """Fills the hands, so that a healthy step takes an epoch's next batches, and sets quotas.
 
         After a loss, give the seat that it has `vacated`. The cards are then shuffled, and if they
         are few go far from it. Or workers that are lost in order would all hold the same card.
@@ -363,18 +420,55 @@ class Ledger:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
             if seated := [name for name in stuck if name in self._seat_of]:
                 self.pass_on(seated)
-        for source in range(self._shape[0]):
-            if empty := _core.survey_hands(self.hands, source)[1]:
-                self._tidy(self.hands, source)
-                cards = self._take(source, empty, may_list=may_list)
-                if vacated is not None:
-                    order = Permutation(len(cards), self.cursors.tolist())
-                    cards = cards[order.between(0, len(cards))]
-                first = self.epoch if vacated is None else vacated + len(self.seats) // 2
-                self._fill(source, cards, first if 0 < len(cards) < empty else 0)
+        quotas = self.quotas
+        totals = quotas.totals(step, self.present) if quotas.per_step else ()
+        self._fit_hands()
+        take = partial(self._take, may_list=may_list, is_shuffled=vacated is not None)
+        first = self.epoch if vacated is None else vacated + len(self.seats) // 2
+        has_shapes = self._catalogue.data.sources[0].shapes and quotas.is_fixed
+        if self._is_indexed and (totals or has_shapes):
+            self._deal_evenly(take, totals, first)
+        else:
+            for source in range(self._shape[0]):
+                if empty := _core.survey_hands(self.hands, source)[1]:
+                    self._tidy(self.hands, source)
+                    cards = take(source, empty)
+                    self._fill(source, cards, first if 0 < len(cards) < empty else 0)
         if self._shape[0] == 1:  # The sources of a mix never run out.
             self._tidy(self.hands, 0)
             self._share_the_last(self.hands[:, 0])
+        quotas.share_out(self.hands, self._is_indexed, self.present, totals, step)
+
+    def _fit_hands(self) -> None:
+        """They grow with the queues, and shrink only if those have become far shorter."""
+        (sources, slots, columns), needed = self._shape, self._slots
+        if not needed <= slots <= 2 * needed:
+            for source in range(sources):
+                self._tidy(self.hands, source)
+            self._give_back(self.hands[:, :, needed:])
+            self._shape, kept = (sources, needed, columns), self.hands[:, :, :needed]
+            self.hands = np.full((len(self.seats), *self._shape), _NONE)
+            self.hands[:, :, :slots] = kept
+
+    def _deal_evenly(
+        self, take: Callable[..., Integers], totals: Sequence[int], first: int
+    ) -> None:
+        """Deals each of two steps by itself, so that it has the batches that it would have had."""
+        draws, slots = self.quotas.draws, self._shape[1]
+        self._tidy(self.hands, 0)
+        for ahead in range(2):
+            held = (self.hands[:, 0, :, _EPOCH] != _NONE).sum(axis=1)
+            if totals:
+                room, start = (slots - held) * self.present, 0
+                count = min(totals[ahead] - int(held @ self.present), int(room.sum()))
+            else:
+                room, start = np.maximum((ahead + 1) * draws - held, 0), ahead * draws
+                count = int(room.sum())
+            if count > 0 and len(cards := take(0, count)):
+                self.quotas.planned = held if ahead else held + room
+                deal = {"room": room, "slowness": self.quotas.slowness, "start": start}
+                deal |= {"first_seat": first, "may_grow": bool(totals)}
+                _core.deal_evenly(self.hands, cards.ravel(), deal)
 
     def _fill(self, source: int, cards: Integers, first_seat: int) -> None:
         hands = np.roll(self.hands, -first_seat, axis=0) if first_seat else self.hands
@@ -383,8 +477,7 @@ class Ledger:
 
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {
-            "step": step,
-            "draws": self._draws,
+            "tick": step * (self.quotas.draws if self.quotas.is_fixed else _TICKS_A_STEP),
             "optimizer": turn,
             "playable_epoch": self._playable_epoch,
             "lanes": None if self._is_indexed else self._lanes,
@@ -408,12 +501,6 @@ class Ledger:
             names = [name for name in names if name not in self.seeking]
         self._unread = {name: count - 1 for name, count in before.items() if count > 1}
         self._unread |= {name: before.get(name, 0) + 1 for name in names}
-
-    def _most(self) -> Integers:
-        most = np.full(len(self.seats), self._draws)
-        for name in self.fewer.keys() & self._seat_of.keys():
-            most[self._seat_of[name]] = self.fewer[name]
-        return most
 
     @property
     def _playable_epoch(self) -> int:
@@ -454,7 +541,9 @@ class Ledger:
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards
 
-    def _take(self, source: int, most: int, *, may_list: bool) -> Integers:
+    def _take(
+        self, source: int, most: int, *, may_list: bool, is_shuffled: bool = False
+    ) -> Integers:
         """Cards that came back, and then new ones."""
         last_epoch = min(self._last_epoch, self._playable_epoch)
         taken = [self._from_pool(source, most, last_epoch)]
@@ -472,11 +561,15 @@ class Ledger:
         if epoch > self.cursors[source, _EPOCH]:
             self._close(source, int(cards[:, _EPOCH].min(initial=self._first_open(source))))
         self.cursors[source] = epoch, place
+        if is_shuffled:
+            return cards[Permutation(len(cards), self.cursors.tolist()).between(0, len(cards))]
         return cards
 
     def _cards(self, source: int, epoch: int, start: int, stop: int) -> Integers:
         cards = np.zeros((stop - start, self._shape[-1]), np.int64)
         cards[:, _EPOCH], cards[:, _UNIT] = epoch, np.arange(start, stop) * self._shape[0] + source
+        if shapes := self._catalogue.data.sources[source].shapes:
+            cards[:, _CHECKSUM] = shapes(self._catalogue.units(source, epoch), start, stop)
         return cards
 
     def _open(self, source: int, epoch: int) -> None:
@@ -506,11 +599,18 @@ class Ledger:
 
     def _share_the_last(self, hands: Integers) -> None:
         """At the data's end, idle workers take what others are too busy or too late to play."""
-        last_drawn = hands[:, self._draws - 1 if self._is_indexed else 0, _EPOCH]
-        if last_drawn.max(initial=0) <= self._playable_epoch:
+        draws, is_playable = self.quotas.draws, hands[..., _EPOCH] <= self._playable_epoch
+        if not self._is_indexed:
+            most, is_short = np.ones(len(hands)), not is_playable[:, 0].all()
+        elif self.quotas.per_step:
+            most = np.full(len(hands), self._shape[1])
+            is_short = self.cursors[0, _EPOCH] > self._playable_epoch and not self.present.all()
+        else:
+            most = np.where(self._taken, self._taken, draws)
+            is_short = not is_playable[:, draws - 1].all()
+        if not is_short:
             return
-        is_playable = hands[..., _EPOCH] <= self._playable_epoch
-        is_next = np.arange(self._shape[1]) < (self._most()[:, None] if self._is_indexed else 1)
+        is_next = np.arange(self._shape[1]) < most[:, None]
         is_next = self.present[:, None] & is_next
         slots, seats = np.nonzero((is_next & ~is_playable).T)
         if not len(seats):

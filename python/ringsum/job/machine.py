@@ -74,6 +74,7 @@ class Machine:
         own = {
             "course": course,
             "ledger": self.ledger,
+            "quotas": self.ledger.quotas,
             "modes": modes,
             "sums": self.training.sums,
             "failures": self._failures,
@@ -190,7 +191,7 @@ class Machine:
     ) -> None:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger = self.course, self.ledger
-        course.carries, ledger.fewer = False, notes.by_seat("draws")
+        course.carries = False
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
@@ -201,7 +202,7 @@ class Machine:
             self.tasks.judge_absences(notes, ledger)
         if counts:
             self._count(exchange, outcome, notes)
-        ledger.seat(crew, notes.names)
+        ledger.seat(crew, notes.names, notes.taken())
         if restarted:
             ledger.pass_on(restarted)
         if not course.agenda and self._listed_in != ledger.epoch:
@@ -209,7 +210,8 @@ class Machine:
             ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
-        ledger.deal(vacated=vacated, may_list=not (course.agenda or course.stopped_under))
+        may_list = not (course.agenda or course.stopped_under)
+        ledger.deal(course.step, vacated=vacated, may_list=may_list)
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -372,6 +374,7 @@ class Machine:
         course = self.course
         ring.load_state_dict(ring.state_dict() | {"exact": place.is_exact})
         course.step = course.scaled_at = place.step
+        course.total_weight = None if place.step else 0.0
         if self.recipe.loss_scale and place.loss_scale:
             course.loss_scale = place.loss_scale
         self.ledger.epoch = place.epoch

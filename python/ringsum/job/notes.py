@@ -1,11 +1,12 @@
 """What a worker tells the others in a round.
 
-1 byte    flags
+2 bytes   for each process: how many draws it has taken
+4         for each process: the seconds that a batch took, or 0
+1         for each process: its first batch was carried
+1         flags
 8         four digests of its state
 4         the round up to which it has written the log
-1 or more for each process: its time for a batch, and a bit: its first batch was carried
-0 or more for a stream, a bit for each micro-batch: it was the last of its shard
-0 or more for a stream, 4 bytes for each micro-batch: its shard's checksum so far
+5         for each draw from a stream: whether it ended its shard, and the shard's checksum so far
 rarely    4 bytes of length, and JSON: a failure, or scores
 the rest  the checkpoints' own note
 
@@ -25,11 +26,12 @@ import numpy as np
 
 from ringsum import _core
 from ringsum.job.data import BatchId
-from ringsum.job.ledger import Flags, seat_of
+from ringsum.job.ledger import seat_of
+from ringsum.job.quotas import Flags
 from ringsum.job.seeds import Integers, number_of
 
-CARRIED = 128
-_BY_SEAT = "failed", "draws", "slow"
+_BY_SEAT = "failed", "slow"
+_DRAW = np.dtype([("ended", "?"), ("checksum", "<u4")])
 
 
 class Flag(enum.IntFlag):
@@ -61,10 +63,14 @@ class Note:
     """No batch was due from this process, so the rest of its replica may play without it."""
     finished: Sequence[BatchId] = ()
     """The training batches that this process has computed. They are not sent."""
-    paces: list[int] = field(default_factory=lambda: [0])
+    taken: int = 0
+    seconds: float = 0.0
+    is_carried: bool = False
+    parts: Sequence["Note"] = ()
+    """Of a replica's note: those of its processes."""
 
 
-def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
+def joined(notes: Sequence[Note], *, is_sharded: bool) -> Note:
     """A replica's note, from its processes'. It plays only if none of them has given up."""
     flags = reduce(or_, (int(note.flags) for note in notes))
     if not all(note.flags & Flag.PLAYED or note.is_idle for note in notes):
@@ -80,48 +86,48 @@ def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
     alike = parts[:1] if is_sharded else parts
     if split := [at for at, part in enumerate(alike) if len(set(part)) > 1]:
         details["split"] = split[0]
-    nothing = np.zeros(draws, np.int64)
     return Note(
         flags,
         tuple(number_of(*part) % (1 << 16) for part in parts),
         max(note.logged for note in notes),
-        np.concatenate([nothing if n.ended is None else n.ended for n in notes]).astype(bool),
-        np.concatenate([nothing if n.checksums is None else n.checksums for n in notes]),
-        details,
-        paces=[note.paces[0] for note in notes],
+        details=details,
+        parts=notes,
     )
 
 
 class Format:
-    def __init__(self, draws: int, processes: int = 1) -> None:
-        self.draws, self.processes = draws, processes
-        self._bits = bits = draws * processes
+    def __init__(self, processes: int, *, is_indexed: bool) -> None:
+        self.processes, self.draw_size = processes, 0 if is_indexed else _DRAW.itemsize
+        each = [("taken", "<u2"), ("seconds", "<f4"), ("is_carried", "?")]
         fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
-        fields += [("paces", "u1", (processes,))]
-        fields += [("ended", "u1", (-(-bits // 8),)), ("checksums", "<u4", (bits,))]
-        self.head = np.dtype(fields)
+        self.head = np.dtype([(*field, (processes,)) for field in each] + fields)
 
     def write(self, note: Note, of_checkpoints: bytes) -> bytes:
-        head, details = np.zeros((), self.head), b""
+        head, draws, details = np.zeros((), self.head), b"", b""
         head["flags"] = note.flags | (Flag.HAS_DETAILS if note.details else 0)
-        head["digests"], head["logged"], head["paces"] = note.digests, note.logged, note.paces
-        if note.ended is not None:
-            head["ended"] = np.packbits(note.ended[: self._bits])
-        if note.checksums is not None:
-            head["checksums"] = note.checksums[: self._bits]
+        head["digests"], head["logged"] = note.digests, note.logged
+        for rank, part in enumerate(note.parts or [note]):
+            for key in "taken", "seconds", "is_carried":
+                head[key][rank] = getattr(part, key)
+            own = np.zeros(part.taken if self.draw_size else 0, _DRAW)
+            if part.ended is not None and part.checksums is not None:
+                own["ended"], own["checksum"] = part.ended[: len(own)], part.checksums[: len(own)]
+            draws += own.tobytes()
         if note.details:
             text = json.dumps(note.details, separators=(",", ":")).encode()
             details = len(text).to_bytes(4, "little") + text
-        return head.tobytes() + details + of_checkpoints
+        return head.tobytes() + draws + details + of_checkpoints
 
 
 class Notes:
     """All the notes of a round, by column."""
 
     def __init__(self, form: Format, notes: Mapping[str, bytes]) -> None:
-        heads, self.of_checkpoints = _core.split_notes(notes, form.head.itemsize)
-        self._form = form
-        self._keep(list(notes), np.frombuffer(heads, form.head))
+        sizes = form.head.itemsize, form.processes, form.draw_size
+        heads, draws, self.of_checkpoints = _core.split_notes(notes, *sizes)
+        self._form, shape = form, (len(notes), form.processes, -1 if draws else 0)
+        draws_by_seat = np.frombuffer(draws, _DRAW).reshape(shape)
+        self._keep(list(notes), np.frombuffer(heads, form.head), draws_by_seat)
         self._details: dict[str, dict[str, Any]] = {}
         for name in self.having(Flag.HAS_DETAILS):
             rest = self.of_checkpoints[name]
@@ -142,20 +148,15 @@ class Notes:
             return []
         return list(compress(self.names, has) if 0 in has else self.names)
 
-    def ended(self) -> Flags:
-        """A row for each seat that has played."""
-        packed, bits = self._played["ended"], self._form.draws
-        unpacked = np.unpackbits(packed, axis=1).view(bool)[:, : bits * self._form.processes]
-        return unpacked.reshape(len(packed) * self._form.processes, bits)
+    def taken(self) -> Integers:
+        """For each seat that was heard."""
+        return np.asarray(self._heads["taken"].reshape(-1), np.int64)
 
-    def checksums(self) -> Integers:
-        """A row for each seat that has played."""
-        rows: Integers = self._played["checksums"].astype(np.int64)
-        return rows.reshape(len(rows) * self._form.processes, self._form.draws)
-
-    def paces(self) -> Integers:
-        """One for each seat that has played."""
-        return np.asarray(self._played["paces"].reshape(-1))
+    def played(self, column: str, kind: type) -> Any:
+        """A value for each seat that has played, or a row with one for each of its draws."""
+        table = self._draws if column in (_DRAW.names or ()) else self._heads
+        values = table[column][self._has_played].astype(kind)
+        return values.reshape(len(values) * self._form.processes, *values.shape[2:])
 
     def by_seat(self, key: str) -> dict[str, Any]:
         return {
@@ -170,10 +171,12 @@ class Notes:
     def ignore(self, workers: Iterable[str]) -> None:
         if ignored := set(workers):
             is_kept = [name not in ignored for name in self.names]
-            self._keep(list(compress(self.names, is_kept)), self._heads[is_kept])
+            self._keep(
+                list(compress(self.names, is_kept)), self._heads[is_kept], self._draws[is_kept]
+            )
             self._details = {k: v for k, v in self._details.items() if k not in ignored}
 
-    def _keep(self, names: list[str], heads: Any) -> None:
-        self.names, self._heads, self._flags = names, heads, heads["flags"].tobytes()
-        has = self._flags.translate(_HAS[Flag.PLAYED])
-        self._played = heads.compress(np.frombuffer(has, bool)) if 0 in has else heads
+    def _keep(self, names: list[str], heads: Any, draws: Any) -> None:
+        self.names, self._heads, self._draws = names, heads, draws
+        self._flags = heads["flags"].tobytes()
+        self._has_played = np.frombuffer(self._flags.translate(_HAS[Flag.PLAYED]), bool)

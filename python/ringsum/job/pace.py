@@ -1,45 +1,77 @@
-"""A slow worker takes fewer micro-batches, so that the others need neither wait for it nor skip it.
+"""A worker may take fewer batches than its quota, so that the others need not wait for it.
 
-Each note says how long its worker took for a batch. A late worker's note is dropped, so each
-decides for itself, from the others' notes and its own times.
+A late worker's note is dropped, so each decides for itself, from its own times.
 """
 
-import math
+import time
 from collections import deque
 
 import numpy as np
-
-from ringsum.job.seeds import Integers
+import torch
+from numpy.typing import NDArray
 
 _ROUNDS = 3
 """A worker is slow if it was in so many in a row. One long batch is not its fault."""
 _LEAST_SHARE, _LEAST_SECONDS = 0.1, 0.1
 """By which it must hold the others up."""
-_SHORTEST_SECONDS, _MARKS_AN_OCTAVE, _LAST_MARK = 0.001, 8, 127
+_SHORT_BATCH = 0.7
+"""Of the mean. With less time left than that, a forward pass is not worth trying."""
+_TIMES_KEPT = 32
 
 
 class Pace:
+    """For `micro_batches`: a worker that stays slow takes fewer."""
+
     def __init__(self, micro_batches: int) -> None:
         self._most = self.batches = micro_batches
-        self._own: deque[float] = deque([0.0] * _ROUNDS, _ROUNDS)
+        self.own: deque[float] = deque([0.0] * _ROUNDS, _ROUNDS)
+        """The last rounds' seconds for a batch."""
 
-    def mark(self, seconds: float) -> int:
-        """Takes this round's time for a batch, and gives it in seven bits. Zero stands for none."""
-        self._own.append(seconds)
-        octaves = math.log2(max(seconds / _SHORTEST_SECONDS, 1.0))
-        return min(1 + round(_MARKS_AN_OCTAVE * octaves), _LAST_MARK)
-
-    def follow(self, marks: Integers) -> None:
+    def follow(self, theirs: NDArray[np.float64]) -> None:
         """Chooses the number with which the whole job counts the most batches in a second."""
-        own, most = min(self._own), self._most
+        own, most = min(self.own), self._most
         if own * most < _LEAST_SECONDS:
             self.batches = most
-        elif len(marks := np.sort(marks[marks > 0])):
-            middle = int(marks[(len(marks) - 1) // 2])
-            usual = most * _SHORTEST_SECONDS * 2 ** ((middle - 1) / _MARKS_AN_OCTAVE)
+        elif len(theirs := np.sort(theirs[theirs > 0])):
+            usual = most * float(theirs[(len(theirs) - 1) // 2])
             is_slow = own * most - usual > max(_LEAST_SECONDS, _LEAST_SHARE * usual)
-            others = most * max(1, len(marks) - 1)
+            others = most * max(1, len(theirs) - 1)
             self.batches = max(
-                range(1 if is_slow and middle < _LAST_MARK else most, most + 1),
+                range(1 if is_slow else most, most + 1),
                 key=lambda count: (others + count) / max(usual, count * own),
             )
+
+
+class Deadline:
+    """For `step_seconds`. A forward pass shows whether its backward pass will end in time."""
+
+    def __init__(self, seconds: float, device: torch.device) -> None:
+        self._seconds, self._device = seconds, device
+        self._passes: deque[tuple[float, float]] = deque(maxlen=_TIMES_KEPT)
+        """The seconds of recent batches' two passes. A step's last waits for the ring, too."""
+        self._forward: float | None = None
+        self._end = self._began = 0.0
+
+    def begin_step(self) -> None:
+        self._end, self._forward = time.monotonic() + self._seconds, None
+
+    def begin_batch(self) -> None:
+        now = self._now()
+        if self._forward is not None:
+            self._passes.append((self._forward, now - self._began - self._forward))
+        self._began = now
+
+    def batches_left(self) -> int:
+        """After a forward pass: how many more may fit. It is -1 if even this one will not."""
+        now, is_first = self._now(), self._forward is None
+        self._forward = forward = now - self._began
+        usual, backward = np.median(self._passes or [(forward, 2 * forward)], axis=0).tolist()
+        spare = self._end - now - forward * backward / usual
+        if spare < 0:
+            return 0 if is_first else -1
+        return int(spare / (usual + backward) + 1 - _SHORT_BATCH)
+
+    def _now(self) -> float:
+        if self._device.type != "cpu":
+            torch.get_device_module(self._device).synchronize(self._device)
+        return time.monotonic()

@@ -52,6 +52,8 @@ class Recipe:
     steps: int | None
     epochs: int | None
     micro_batches: int
+    batches_per_step: int | Callable[[int], int] | None
+    step_seconds: float | None
     carry: bool
     save_every: int | None
     exact_saves: bool

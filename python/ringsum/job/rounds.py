@@ -59,8 +59,7 @@ class Rounds:
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
-        draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
-        self._format = Format(draws, recipe.processes)
+        self._format = Format(recipe.processes, is_indexed=recipe.catalogue.data.is_indexed)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
         self._loaders: dict[str, Loaders] = {}
         self._exchange: Exchange | None = None

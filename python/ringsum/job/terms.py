@@ -27,7 +27,7 @@ _SETTINGS += ["save_every", "exact_saves"]
 class Terms:
     def __init__(self, recipe: Recipe) -> None:
         """As the script begins, before a task or a load can change its data."""
-        data, tasks = recipe.catalogue.data, recipe.tasks
+        data, tasks, per_step = recipe.catalogue.data, recipe.tasks, recipe.batches_per_step
         scored = [task.catalogue for task in tasks.values() if task.catalogue]
         self.unread: str | None = None
         """Why this worker has no first batch of some data. A job does not begin without it."""
@@ -38,6 +38,9 @@ class Terms:
             self._first_batches([] if was_compared else [recipe.catalogue, *scored])
         )
         self._settings = {name: getattr(recipe, name) for name in _SETTINGS} | {
+            "batches_per_step": "a function" if callable(per_step) else per_step,
+            "step_seconds": recipe.step_seconds,
+            "costs": _costs(recipe.catalogue),
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
             **{f"the data of {each.name}": _digest(each) for each in scored},
@@ -100,6 +103,12 @@ def _first_read(catalogue: Catalogue, source: int, processes: int) -> tuple[Batc
                 if not failed.may_drop:
                     raise
     return batch, None
+
+
+def _costs(catalogue: Catalogue) -> str | None:
+    """All workers must deal alike."""
+    shapes, units = catalogue.data.sources[0].shapes, catalogue.units(0, 0)
+    return digest_of(shapes(units, 0, min(len(units), 256))) if shapes else None
 
 
 def _digest(catalogue: Catalogue) -> str:

@@ -36,9 +36,10 @@ from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import SEEKING, Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes, frozen
-from ringsum.job.notes import CARRIED, Flag, Note, Notes
+from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import check_order
-from ringsum.job.pace import Pace
+from ringsum.job.pace import Deadline, Pace
+from ringsum.job.quotas import Quotas
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -97,7 +98,7 @@ class Training:
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
         self.ledger = Ledger(
             self._catalogue,
-            recipe.micro_batches,
+            Quotas(recipe.micro_batches, recipe.batches_per_step, bool(recipe.step_seconds)),
             len(recipe.turns),
             recipe.epochs,
             recipe.processes,
@@ -131,7 +132,10 @@ class Training:
         self._graph: Tensor | None = None
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
-        self._draws = recipe.micro_batches
+        self._draws, device = recipe.micro_batches, next(iter(recipe.parameters.values())).device
+        self._left = 0
+        """How many of the step's batches follow this one. It is -1 if this one comes too late."""
+        self._deadline = Deadline(recipe.step_seconds, device) if recipe.step_seconds else None
         self.carried: Carried | None = None
         self._to_carry: Callable[[], list[BatchId]] = list
         """Lists the next step's batches, if this round may compute the first of them."""
@@ -157,14 +161,16 @@ class Training:
         if not course.turn:
             is_behind = course.carries and not self._is_level
             self._draws = max(1, self._pace.batches - is_behind)
+            if not self.ledger.quotas.is_fixed:
+                self._draws = self.ledger.quota(name)
             if self._draws > 1 and self._may_sit_out(exchange):
                 # A stream's last draw cannot be put off, since no other may come to its shard.
                 most = self._draws - (not self._catalogue.data.is_indexed)
                 peek = partial(self._peek, name, most)
                 self._draws -= self._failures.repeats(self._catalogue.name, peek)
-        self._draws = self._draws_apart(name, self._draws)
-        if self._draws < self._recipe.micro_batches:
-            note.details["draws"] = self._draws
+        self._draws = note.taken = self._draws_apart(name, self._draws)
+        if self._deadline:
+            self._deadline.begin_step()
         carried, self.carried, self._to_carry = self.carried, None, list
         self._seconds_to_seek = math.inf if exchange.ring.waits_for_all else self._usual_seconds
         try:
@@ -178,20 +184,27 @@ class Training:
                 ):
                     carried = None
                 drawn_at = time.monotonic()
-                exact = self._compute(exchange, batches, carried)
+                drawn, exact = len(batches), self._compute(exchange, batches, carried)
+                if len(batches) < drawn and note.ended is not None:
+                    done = {*batches, *note.details.get("missing", ())}
+                    self._draws = note.taken = self.ledger.draws_for(
+                        done, name, course.step, note.ended
+                    )
                 self._tell_times(exchange, drawn_at - began, time.monotonic() - drawn_at, batches)
                 self._is_wary, note.finished = False, [*batches]
                 if batches:
-                    self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
-                    seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
-                    note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
+                    seconds = time.monotonic() - began
+                    self._usual_seconds = max(seconds, _LEAST_SECONDS_TO_SEEK)
+                    self._pace.own.append(seconds := seconds / (len(batches) - bool(carried)))
+                    note.seconds = 0.0 if exchange.ring.waits_for_all else seconds
+                    note.is_carried = bool(carried)
                     self._repeat_last = partial(self._repeat, last := max(batches), batches[last])
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
                     if self._recipe.carry and self._may_carry(exchange, batches):
                         assert note.ended is not None
-                        drawn = name, course.step, note.ended, self._draws
-                        self._to_carry = partial(self.ledger.following, *drawn)
+                        played = name, course.step, note.ended, self._draws
+                        self._to_carry = partial(self.ledger.following, *played)
                     exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
@@ -217,7 +230,7 @@ class Training:
 
     def next_batches(self, seat: str) -> list[BatchId]:
         """What a seat has in this round, as far as the state tells."""
-        return self._peek(seat, self._draws_apart(seat, self._recipe.micro_batches))
+        return self._peek(seat, self._draws_apart(seat, self.ledger.quota(seat)))
 
     def _peek(self, seat: str, draws: int) -> list[BatchId]:
         course = self._course
@@ -271,6 +284,10 @@ class Training:
     def _as_in_gradients(self, own: Any) -> Any:
         return own
 
+    def _agreed(self, left: int) -> int:
+        """By all the processes that must make the same passes."""
+        return left
+
     def _all(self, holds: bool) -> bool:
         """On all the processes that must make the same passes."""
         return holds
@@ -299,9 +316,12 @@ class Training:
         return {batch: each for batch, each in reads.items() if each.pickled is not None}
 
     def _compute(
-        self, exchange: Exchange, batches: Mapping[BatchId, Read], carried: Carried | None
+        self, exchange: Exchange, batches: dict[BatchId, Read], carried: Carried | None
     ) -> dict[str, Tensor]:
-        """The last backward pass hides the exchange, unless gradients must first be examined."""
+        """The last backward pass hides the exchange, unless gradients must first be examined.
+
+        The batches for which a deadline leaves no time are taken out of `batches`.
+        """
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
         losses, weight = {}, 0.0
         self._begin_sums()
@@ -311,17 +331,26 @@ class Training:
             for parameter in [*carried.gradients]:
                 parameter.grad = carried.gradients.pop(parameter)
         survey = Survey([*self._recipe.parameters.values()]) if self._recipe.carry else None
-        for at, (batch, read) in enumerate(batches.items(), 1):
+        for at, (batch, read) in enumerate([*batches.items()], 1):
             if batch in losses:
                 continue
-            hides = exchange if at == len(batches) and not is_careful else None
+            self._left, before = len(batches) - at, ({**self._buffers.changes}, {**self.sums.added})
+            hides = None if is_careful else exchange
             with self._failures.last_batch.at(self._catalogue, batch):
-                losses[batch], weight = self._backward(batch, read, scale, weight, hides)
-            if is_careful or (self._is_wary and not hides):
+                loss, weight_with_it = self._backward(batch, read, scale, weight, hides)
+            if self._left < 0:
+                self._buffers.changes, self.sums.added = before
+                break
+            losses[batch], weight = loss, weight_with_it
+            if is_careful or (self._is_wary and self._left):
                 self._examine(batch, read)
             if survey and at < len(batches):
                 survey.note_batch(weight, is_last=at == len(batches) - 1)
-        if is_careful or not batches:
+            if not self._left:
+                break
+        for batch in batches.keys() - losses.keys():
+            del batches[batch]
+        if is_careful or not batches or self._left < 0:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
@@ -336,12 +365,22 @@ class Training:
     def _backward(
         self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
     ) -> tuple[Tensor, float]:
-        """Returns the batch's loss, and `weight` with the batch's added."""
+        """Returns the batch's loss, and `weight` with the batch's added.
+
+        If there is an `exchange`, the step's last batch hands in to it.
+        """
         turn, self.batch = self._recipe.turns[self._course.turn], batch
         try:
             with trying(batch), frozen(turn.others), torch.enable_grad():
+                deadline = self._deadline if exchange and not self._course.turn else None
+                if deadline:
+                    deadline.begin_batch()
                 loss, own_weight = self._forward(batch, read)
-                weight += own_weight
+                if deadline:
+                    self._left = self._agreed(min(self._left, deadline.batches_left()))
+                if exchange and self._left < 0:
+                    return loss.detach(), weight
+                weight, exchange = weight + own_weight, None if self._left else exchange
                 if exchange:
                     self._begin(exchange, weight, scale)
                 is_watched = exchange is not None and self._may_sit_out(exchange)
@@ -459,9 +498,12 @@ class Training:
             course.turn = 0 if is_last_turn else course.turn + 1
             if is_last_turn and course.has_updated:
                 course.step, course.has_updated = course.step + 1, False
+                if course.total_weight is not None:
+                    course.total_weight += course.step_weight
+                course.step_weight = 0.0
 
     def _count(self, step: Step, notes: Notes) -> Integers:
-        ledger = self.ledger
+        ledger, course = self.ledger, self._course
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
@@ -470,11 +512,17 @@ class Training:
             played = []
         ledger.seeking = {*ledger.names_of(notes.details(SEEKING))}
         seats = ledger.all_seats_of(played)
-        when = self._course.step, self._course.turn
-        counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
+        taken = notes.played("taken", np.int64)[: len(seats)]
+        if not course.turn:
+            ledger.time(seats, taken, notes.played("seconds", np.float64)[: len(seats)] * taken)
+        draws = notes.played("ended", bool), course.step, course.turn
+        counted = ledger.count(seats, taken, *draws, notes.played("checksum", np.int64))
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
+        if not course.turn and not ledger.quotas.is_fixed:
+            heard = ledger.flags_of(notes.names)
+            ledger.quotas.hear(course.step, counted[:, 0], heard)
         return counted
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
@@ -482,7 +530,7 @@ class Training:
             has_played = exchange.ring.name in notes.having(Flag.PLAYED)
             self._is_level = has_played and self._pace.batches >= LEAST_BATCHES
         if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
-            self._pace.follow(notes.paces() % CARRIED)
+            self._pace.follow(notes.played("seconds", np.float64))
 
     def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], weight: float) -> bool:
         """Each average comes with a loan. The carried batch repays it, or it is taken back now.
@@ -517,7 +565,8 @@ class Training:
         carriers, is_spike = counted[:0, 0], False
         if self._recipe.carry:
             is_spike = bool(weight) and self._stand_in(step, averages, weight)
-            carriers = self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
+            seats = self.ledger.all_seats_of(notes.having(Flag.PLAYED))
+            carriers = seats[notes.played("is_carried", bool)]
         exchange.set_gradients(averages)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
@@ -536,6 +585,8 @@ class Training:
         is_first = not (course.step or course.has_updated)
         course.lacks_weight = not weight and (is_first or course.lacks_weight)
         course.has_updated = True
+        if not course.turn:
+            course.step_weight = weight
         has_new_epoch = self._catalogue.data.is_indexed and self.ledger.epoch > epoch
         course.carries = self._recipe.carry and not (
             update.is_discarded or has_new_epoch or not weight

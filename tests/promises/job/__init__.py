@@ -40,6 +40,9 @@ def draw(seed):
         generations=pick([True, False]),
         carry=pick([True, False]),
         overlaps_saves=pick([True, False]),
+        ways=pick(
+            [["micro_batches"]] * 2 + [["micro_batches", "batches_per_step", "step_seconds"]]
+        ),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
         width=8,
         spikes=0,

@@ -128,6 +128,10 @@ class Nemesis:
         parts = pick(self.case.micro_batches)
         carry = self.case.carry and parts > 1 and not self.case.gan
         parts = max(parts, FEWEST_PARTS_TO_CARRY) if carry else parts
+        if (way := pick(self.case.ways)) == "batches_per_step":
+            return end | {"micro_batches": 1, "carry": False, way: pick([2, 7, 24])}
+        if way == "step_seconds":
+            return end | {"micro_batches": 1, "carry": False, way: pick([0.05, 0.12])}
         return end | {"micro_batches": parts, "carry": carry}
 
     def relaunch(self):

@@ -98,7 +98,8 @@ def training_data():
 
 def loss(turn, items):
     record("gave", batch=list(job.batch), items=items, saw=getattr(items, "saw", None))
-    time.sleep(SECONDS_A_STEP / terms["micro_batches"] / len(recipe.optimizers))
+    parts = 3 if terms.keys() & {"batches_per_step", "step_seconds"} else terms["micro_batches"]
+    time.sleep(SECONDS_A_STEP / parts / len(recipe.optimizers))
     time.sleep(float(traps.order(f"slow.{os.environ['CHECK_HOST']}") or 0))
     traps.pass_by("loss")
     if request := traps.take("request"):

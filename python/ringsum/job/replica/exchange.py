@@ -113,8 +113,7 @@ class ReplicaExchange:
 
         def settle(parts: list[tuple[Note, Metadata]]) -> None:
             nonlocal note, exact
-            draws, is_sharded = self._recipe.micro_batches, bool(self._sharded)
-            note = joined([each for each, _ in parts], draws, is_sharded=is_sharded)
+            note = joined([each for each, _ in parts], is_sharded=bool(self._sharded))
             self._takes_back = is_ready and not note.flags & Flag.PLAYED
             exact = _added([each for _, each in parts])
 

@@ -208,6 +208,10 @@ class ShardedTraining(Training):
         processes = self._passes.processes
         return sum(processes.gather("a carried batch's weight or stand-in", own)) / processes.size
 
+    def _agreed(self, left: int) -> int:
+        """FSDP must have the backward pass of each forward pass."""
+        return max(0, min(self._passes.processes.gather("the batches that are left", left)))
+
     def _all(self, holds: bool) -> bool:
         return all(self._passes.processes.gather("a carried batch", holds))
 

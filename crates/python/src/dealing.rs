@@ -1,0 +1,310 @@
+//! Shares out a step's batches, so that all seats end it together. See `job/quotas.py`.
+//!
+//! Every worker must get the same bits, so this uses only the four operations of IEEE 754.
+
+use std::array::from_fn;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use numpy::prelude::*;
+use numpy::{PyArray1, PyReadonlyArray1, PyReadwriteArray1};
+use pyo3::prelude::*;
+
+use crate::job::{CHECKSUM, EPOCH, Hands, NONE, shape_and_values};
+
+/// A batch's time goes with its padded size, with that times its length (attention), and with its
+/// number of items, in shares that depend on the model. So a deal levels all three.
+type Cost = [f64; 3];
+const EMPHASES: Cost = [0.5, 0.4, 0.1];
+const ROUNDS_OF_TRADES: usize = 32;
+const MOST_OFFERED: usize = 6;
+/// A seat within this factor of the usual pace counts as having it, so that noise moves no batch.
+const LIKE_THE_REST: f64 = 1.125;
+/// In average batches. A step takes one of the next step's batches only if that gains so much.
+const UNPLANNED: f64 = 1.5;
+const SLOWNESS_RANGE: (f64, f64) = (1.0 / 64.0, 64.0);
+
+/// Indexed cards have a shape where a shard has its checksum: a count, and a float32's bits.
+///
+/// The float is the longest item's length, or with a count of 0 the cost that the script gave.
+fn raw_cost(shape: i64) -> Cost {
+    let (count, value) = ((shape >> 32) as f64, f64::from(f32::from_bits(shape as u32)));
+    if count == 0.0 { [value; 3] } else { [count * value, count * value * value, count] }
+}
+
+/// Turns shapes into costs whose parts add up to 1 on average.
+struct Scale(Cost);
+
+impl Scale {
+    fn of<'a>(cards: impl Iterator<Item = &'a [i64]>) -> Self {
+        let (mut sum, mut count) = ([0.0; 3], 0.0);
+        for card in cards.filter(|card| card[EPOCH] != NONE && card[CHECKSUM] != 0) {
+            (sum, count) = (added(sum, raw_cost(card[CHECKSUM]), 1.0), count + 1.0);
+        }
+        Self(from_fn(|at| EMPHASES[at] * count / sum[at]))
+    }
+
+    /// A card with no shape, as from an earlier release, counts as an average one.
+    fn cost(&self, card: &[i64]) -> Cost {
+        let raw = raw_cost(card[CHECKSUM]);
+        if card[CHECKSUM] == 0 { EMPHASES } else { from_fn(|at| raw[at] * self.0[at]) }
+    }
+}
+
+fn added(one: Cost, other: Cost, times: f64) -> Cost {
+    from_fn(|at| one[at] + times * other[at])
+}
+
+fn total(cost: Cost) -> f64 {
+    cost[0] + cost[1] + cost[2]
+}
+
+fn effective(slowness: f64) -> f64 {
+    if (1.0 / LIKE_THE_REST..LIKE_THE_REST).contains(&slowness) { 1.0 } else { slowness }
+}
+
+fn cards_in(hand: &[i64], columns: usize) -> impl Iterator<Item = &[i64]> {
+    hand.chunks_exact(columns).take_while(|card| card[EPOCH] != NONE)
+}
+
+/// Seats by the time at which each would end one more batch. Ties go round from `first`.
+struct Soonest {
+    heap: BinaryHeap<Reverse<(u64, usize)>>,
+    first: usize,
+    seats: usize,
+}
+
+impl Soonest {
+    fn new(first: usize, seats: usize) -> Self {
+        Self { heap: BinaryHeap::with_capacity(seats), first: first % seats.max(1), seats }
+    }
+
+    fn push(&mut self, seat: usize, time: f64) {
+        // Floats that are not negative have the order of their bits.
+        self.heap.push(Reverse((time.to_bits(), (seat + self.seats - self.first) % self.seats)));
+    }
+
+    fn pop(&mut self) -> Option<usize> {
+        self.heap.pop().map(|Reverse((_, place))| (place + self.first) % self.seats)
+    }
+}
+
+/// One seat in a deal.
+struct Share {
+    /// Its new cards, by their places in the deal.
+    cards: Vec<usize>,
+    room: usize,
+    slowness: f64,
+    time: Cost,
+}
+
+impl Share {
+    /// Places in `cards`. `None` stands for no card, if the other seat's may just be moved here.
+    fn offers(&self, round: usize, may_grow: bool) -> impl Iterator<Item = Option<usize>> + Clone {
+        let count = self.cards.len();
+        let some = (0..count.min(MOST_OFFERED)).map(move |at| (round * MOST_OFFERED + at) % count);
+        some.map(Some).chain((may_grow && count < self.room).then_some(None))
+    }
+}
+
+/// Makes the one swap or move that brings two seats' times closest, if any does.
+fn trade([one, other]: [&mut Share; 2], costs: &[Cost], round: usize, may_grow: bool) {
+    let (gap, slowness) = (added(one.time, other.time, -1.0), one.slowness + other.slowness);
+    let (mut best, mut most) = (None, 1e-9);
+    for given in one.offers(round, may_grow) {
+        let ours = given.map_or([0.0; 3], |at| costs[one.cards[at]]);
+        for got in other.offers(round, may_grow) {
+            let moved = added(ours, got.map_or([0.0; 3], |at| costs[other.cards[at]]), -1.0);
+            let gain = total(from_fn(|at| moved[at] * (2.0 * gap[at] - slowness * moved[at])));
+            if gain > most {
+                (best, most) = (Some((given, got, moved)), gain);
+            }
+        }
+    }
+    let Some((given, got, moved)) = best else { return };
+    let given = given.map(|at| one.cards.swap_remove(at));
+    one.cards.extend(got.map(|at| other.cards.swap_remove(at)));
+    other.cards.extend(given);
+    one.time = added(one.time, moved, -one.slowness);
+    other.time = added(other.time, moved, other.slowness);
+}
+
+/// Pairs the seats with the most of something with those that have the least, again and again.
+fn level(shares: &mut [Share], costs: &[Cost], may_grow: bool) {
+    let mut order: Vec<(u64, usize)> =
+        (0..shares.len()).filter(|&seat| shares[seat].room > 0).map(|seat| (0, seat)).collect();
+    let pairs = order.len() / 2;
+    for round in 0..ROUNDS_OF_TRADES {
+        for (key, seat) in &mut order {
+            let time = shares[*seat].time;
+            *key = if round % 2 == 0 { total(time) } else { time[round / 2 % 3] }.abs().to_bits();
+        }
+        order.sort_unstable();
+        for pair in 0..pairs {
+            let seats = [order[order.len() - 1 - pair].1, order[(pair + round) % pairs].1];
+            if let Ok(both) = shares.get_disjoint_mut(seats) {
+                trade(both, costs, round, may_grow);
+            }
+        }
+    }
+}
+
+/// A seat that holds about the usual amount will take all of it in one step, so the next deal need
+/// not make up the difference. One that was late, or is new, gets less or more.
+fn round_off(shares: &mut [Share]) {
+    let open = shares.iter().filter(|share| share.room > 0);
+    let mean = open.clone().map(|share| total(share.time)).sum::<f64>() / open.count() as f64;
+    for share in shares {
+        let own = total(share.time);
+        let time = if (own - mean).abs() < 0.4 * mean { mean } else { own };
+        share.time = EMPHASES.map(|part| part * time);
+    }
+}
+
+/// One deal of indexed cards.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct Deal<'py> {
+    /// The most cards that each seat may be given.
+    room: PyReadonlyArray1<'py, i64>,
+    slowness: PyReadonlyArray1<'py, f64>,
+    /// The cards before this slot are for an earlier step.
+    start: usize,
+    first_seat: usize,
+    /// Seats may get unequal numbers of cards, if that makes their times more equal.
+    may_grow: bool,
+}
+
+/// Adds `cards` to tidy hands, so that all take the same time. Each seat's come cheapest first,
+/// since the last backward pass hides the sum, and a sharded replica waits in each pass.
+#[pyfunction]
+pub fn deal_evenly(
+    mut hands: Hands<'_>,
+    cards: PyReadonlyArray1<'_, i64>,
+    deal: Deal<'_>,
+) -> PyResult<()> {
+    let ([seats, _, slots, columns], values) = shape_and_values(&mut hands)?;
+    let cards: Vec<&[i64]> = cards.as_slice()?.chunks_exact(columns).collect();
+    let scale = Scale::of(values.chunks_exact(columns).chain(cards.iter().copied()));
+    let costs: Vec<Cost> = cards.iter().map(|card| scale.cost(card)).collect();
+    let (room, slowness) = (deal.room.as_slice()?, deal.slowness.as_slice()?);
+
+    let (mut shares, mut soonest) = (Vec::new(), Soonest::new(deal.first_seat, seats));
+    for (seat, hand) in values.chunks_exact(slots * columns).enumerate() {
+        let slowness = effective(slowness[seat]);
+        let held = cards_in(hand, columns).skip(deal.start);
+        let time = held.fold([0.0; 3], |time, card| added(time, scale.cost(card), slowness));
+        shares.push(Share { cards: Vec::new(), room: room[seat] as usize, slowness, time });
+    }
+    if deal.may_grow {
+        round_off(&mut shares);
+    }
+    // Counts are surer than costs, so the trades start from even counts.
+    let mut ends: Vec<f64> = shares.iter().map(|it| total(it.time) + it.slowness).collect();
+    (0..seats).filter(|&seat| room[seat] > 0).for_each(|seat| soonest.push(seat, ends[seat]));
+    for (card, &cost) in costs.iter().enumerate() {
+        let seat = soonest.pop().expect("the ledger takes no more cards than there is room for");
+        let share = &mut shares[seat];
+        share.cards.push(card);
+        share.time = added(share.time, cost, share.slowness);
+        ends[seat] += share.slowness;
+        if share.cards.len() < share.room {
+            soonest.push(seat, ends[seat]);
+        }
+    }
+    if cards.iter().any(|card| card[CHECKSUM] != 0) {
+        level(&mut shares, &costs, deal.may_grow);
+    }
+    for (hand, mut share) in values.chunks_exact_mut(slots * columns).zip(shares) {
+        share.cards.sort_by_key(|&card| total(costs[card]).to_bits());
+        let empty = hand.chunks_exact_mut(columns).filter(|slot| slot[EPOCH] == NONE);
+        empty.zip(share.cards).for_each(|(slot, card)| slot.copy_from_slice(cards[card]));
+    }
+    Ok(())
+}
+
+/// The cost of each seat's next batches. A stream's are unknown, and so are alike.
+struct Queues<'a> {
+    values: &'a [i64],
+    hand: usize,
+    columns: usize,
+    scale: Option<Scale>,
+}
+
+impl<'a> Queues<'a> {
+    fn of(hands: &'a mut Hands<'_>, is_indexed: bool) -> PyResult<Self> {
+        let ([_, sources, slots, columns], values) = shape_and_values(hands)?;
+        let scale = is_indexed.then(|| Scale::of(values.chunks_exact(columns)));
+        Ok(Self { values, hand: sources * slots * columns, columns, scale })
+    }
+
+    fn cost(&self, seat: usize, draw: usize) -> Option<f64> {
+        let mut slots = self.values[seat * self.hand..][..self.hand].chunks_exact(self.columns);
+        match &self.scale {
+            Some(scale) => slots.nth(draw).filter(|it| it[EPOCH] != NONE).map(|it| scale.cost(it)),
+            None => slots.any(|card| card[EPOCH] != NONE).then_some(EMPHASES),
+        }
+        .map(total)
+    }
+}
+
+/// How many of the `wanted` batches each of the seats that are `present` is to take: those in all
+/// their queues that should end first. Those beyond what was `planned` for this step count as later.
+#[pyfunction]
+pub fn share_out<'py>(
+    mut hands: Hands<'py>,
+    is_indexed: bool,
+    slowness: PyReadonlyArray1<'py, f64>,
+    present: PyReadonlyArray1<'py, bool>,
+    planned: PyReadonlyArray1<'py, i64>,
+    wanted: usize,
+    first_seat: usize,
+) -> PyResult<Bound<'py, PyArray1<i64>>> {
+    let (py, queues) = (hands.py(), Queues::of(&mut hands, is_indexed)?);
+    let (slowness, present) = (slowness.as_slice()?, present.as_slice()?);
+    let (mut quotas, mut ends) = (vec![0; present.len()], vec![0.0; present.len()]);
+    let (planned, mut soonest) = (planned.as_slice()?, Soonest::new(first_seat, present.len()));
+    let mut offer = |soonest: &mut Soonest, seat: usize, draw: i64| {
+        if let Some(cost) = queues.cost(seat, draw as usize).filter(|_| draw < u16::MAX.into()) {
+            ends[seat] += cost * effective(slowness[seat]);
+            soonest.push(seat, ends[seat] + if draw < planned[seat] { 0.0 } else { UNPLANNED });
+        }
+    };
+    (0..present.len()).filter(|&seat| present[seat]).for_each(|seat| offer(&mut soonest, seat, 0));
+    for _ in 0..wanted {
+        let Some(seat) = soonest.pop() else { break };
+        quotas[seat] += 1;
+        offer(&mut soonest, seat, quotas[seat]);
+    }
+    Ok(quotas.into_pyarray(py))
+}
+
+/// Moves the slowness of `seats` towards what their notes show, before their draws are counted.
+///
+/// A seat that gives no seconds has the usual pace.
+#[pyfunction]
+pub fn time_seats(
+    mut hands: Hands<'_>,
+    is_indexed: bool,
+    mut slowness: PyReadwriteArray1<'_, f64>,
+    seats: PyReadonlyArray1<'_, i64>,
+    taken: PyReadonlyArray1<'_, i64>,
+    seconds: PyReadonlyArray1<'_, f64>,
+) -> PyResult<()> {
+    let (queues, slowness) = (Queues::of(&mut hands, is_indexed)?, slowness.as_slice_mut()?);
+    let rows = seats.as_slice()?.iter().zip(taken.as_slice()?).zip(seconds.as_slice()?);
+    let paces = rows.filter_map(|((&seat, &taken), &seconds)| {
+        let cost: f64 = (0..taken as usize).map_while(|at| queues.cost(seat as usize, at)).sum();
+        (cost > 0.0).then(|| (seat as usize, seconds / cost))
+    });
+    let mut paces: Vec<(usize, f64)> = paces.collect();
+    paces.sort_by_key(|&(_, pace)| pace.to_bits());
+    let usual = paces.get(paces.len().saturating_sub(1) / 2).map_or(0.0, |&(_, pace)| pace);
+    for (seat, pace) in paces {
+        let seen = if pace > 0.0 && usual > 0.0 { pace / usual } else { 1.0 };
+        // One stall says little about the next step.
+        slowness[seat] += (seen.min(3.0 * slowness[seat]) - slowness[seat]) / 4.0;
+    }
+    slowness.iter_mut().for_each(|it| *it = it.clamp(SLOWNESS_RANGE.0, SLOWNESS_RANGE.1));
+    Ok(())
+}

@@ -16,10 +16,8 @@ use crate::settings::Settings;
 /// A holdback makes up for no more error than this.
 const MOST_ERROR: f64 = 0.65;
 /// An owner that holds back pays `recent` at this share of the usual pace, and forgets it at the next.
-const SLOW_FEEDBACK: f64 = 1.0 / 12.0;
+const SLOW_FEEDBACK: f64 = 1.0 / 15.0;
 const SLOW_FORGETTING: f64 = 0.25;
-/// It pays its residual at this share of the usual pace, since `recent` holds much the same.
-const SLOW_REPAYMENT: f64 = 0.75;
 /// An input is *noisy* if about half of its energy is error, as when one leaf's gradient outweighs
 /// all the others. Over this range of that share, the holdback rises to [`NOISY_HOLDBACK`] in any step.
 const NOISY: Range<f64> = 0.45..0.6;
@@ -98,15 +96,15 @@ impl Rule {
         }
         let slowed = |pace: f64, share: f64| pace * (1.0 - (1.0 - share) * noisy.max(usual));
         let of_recent = terms.of_recent.min(slowed(self.feedback, SLOW_FEEDBACK));
-        let repaid = terms.of_residual.min(slowed(self.repayment, SLOW_REPAYMENT));
 
-        // What is held in large steps and released in small ones would pile up in the residual.
-        // So the part of this step's change that points along the residual is sent after all.
-        // That only shortens the change, and what is left of it is less than a full repayment.
+        // What is held in large steps and released in small ones would pile up in the residual. So
+        // the residual must shrink along itself as a repayment would shrink it, whatever the holdback
+        // pushes into it. In steady steps `recent` holds much the same, and its release is enough.
         let push = holdback * residual.input - of_recent * residual.recent;
+        let pushed = if residual.itself > 0.0 { push / residual.itself } else { 0.0 };
         Terms {
             of_recent,
-            of_residual: repaid + if push > 0.0 { push / residual.itself } else { 0.0 },
+            of_residual: (terms.of_residual + pushed).max(0.0),
             holdback,
             memory: (1.0 - slowed(self.forgetting, SLOW_FORGETTING)) as f32,
         }

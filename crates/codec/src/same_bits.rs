@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x7618_5cf3_ee1a_a7cb),
-        (2, 0x11fb_f369_250d_25bc),
-        (3, 0x6a38_6448_73d3_b1f7),
-        (4, 0x1770_e7ed_a498_b140),
-        (8, 0xbeed_9b84_4bd1_2e1c),
+        (1, 0x179c_76d5_b977_4aa9),
+        (2, 0x9b60_1187_72fb_87a1),
+        (3, 0x1a2c_956c_a338_bb39),
+        (4, 0x453f_e7ec_f9f7_636f),
+        (8, 0xabd5_7469_5ea1_7f69),
         (32, 0xc8c9_f7ce_6d2c_23cc),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x61e5_9be1_e9e2_df56, "{found:x}");
+    assert!(found == 0x7142_d195_c74b_1f41, "{found:x}");
 }
 
 #[test]

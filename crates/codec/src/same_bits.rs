@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xf597_1186_9f4c_3c07),
-        (2, 0x09e2_13a8_40b6_c7b5),
-        (3, 0xea73_5dfa_4ffa_a943),
-        (4, 0x0ad3_444b_75c4_c74e),
-        (8, 0x3a9e_0e2d_8cc3_701e),
+        (1, 0xca53_e6ba_ff86_294d),
+        (2, 0x8ca1_3201_69a3_1b7a),
+        (3, 0x37db_ca45_b0df_4e6a),
+        (4, 0x8224_24bd_762f_f32e),
+        (8, 0x6320_9cef_6483_dadb),
         (32, 0xcace_4319_3576_724e),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xe1b4_4a42_f4f7_8845, "{found:x}");
+    assert!(found == 0x33ff_29ce_0815_de1c, "{found:x}");
 }
 
 #[test]

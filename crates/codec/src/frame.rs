@@ -22,7 +22,7 @@ impl Frame<'_> {
         window: Window,
         mask: &Mask,
         factors: [Factor; N],
-        pass: impl FnOnce(Frame<'_>) -> T,
+        mut pass: impl FnMut(Frame<'_>) -> T,
     ) -> T {
         if mask.count == SIDE * SIDE && factors.iter().all(Factor::is_ordinary) {
             V::call(inlined!(move || pass(Frame { window: window.whole(), mask, is_usual: true })))

@@ -58,8 +58,7 @@ impl Sketch {
                     sums[i] = sums[i].mul_add(V::load(&signs[i].0), V::load(&lines[i].0));
                 });
                 // One vector a turn moves its lanes, and all move up.
-                let wrapped =
-                    if turn / VECTORS % 2 == 0 { sums[7].exchange(1) } else { sums[7].exchange(2) };
+                let wrapped = sums[7].exchange(1 + turn % 15);
                 sums = [wrapped, sums[0], sums[1], sums[2], sums[3], sums[4], sums[5], sums[6]];
             }
             let signs = [next_signs(), next_signs()];

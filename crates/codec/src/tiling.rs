@@ -118,7 +118,7 @@ impl Window {
 
     /// Runs a `pass`, which must be [`inlined!`], in a call of its own. A whole tile has its own copy.
     #[inline(always)]
-    pub fn run<V: Vector, T>(self, pass: impl FnOnce(Self) -> T) -> T {
+    pub fn run<V: Vector, T>(self, mut pass: impl FnMut(Self) -> T) -> T {
         match self.len() == SIDE * SIDE {
             true => V::call(inlined!(move || pass(self.whole()))),
             false => V::call(inlined!(move || pass(self))),

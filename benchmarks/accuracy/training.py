@@ -65,17 +65,22 @@ class DataParallel:
         pool: Executor,
         late: LateWorkers | None,
         carried: float = 0.0,
+        late_share: float = 0.0,
     ) -> None:
+        """With a `late_share`, the summer has each tensor twice."""
         self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
         self.network = network
         self.weights = model.views(values, shapes)
         self._carried, self._differences = carried, np.zeros(summer.gradients.shape, np.float32)
+        self._late_share = late_share
         self.optimizers = optimizers.for_tensors(optimizer, self.weights)
 
     def step(self, batch: Batch, rate: float) -> None:
         rows = self.summer.gradients
         if self._carried:
             total = self._sum_and_carry(batch, rows)
+        elif self._late_share:
+            total = self._sum_in_two_parts(batch, rows)
         else:
             self._compute(batch, rows)
             batches = self.late.skip(batch[1], rows) if self.late else len(rows)
@@ -91,6 +96,15 @@ class DataParallel:
         gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
         inputs, targets = (np.split(part, passes) for part in batch)
         list(self.pool.map(self.network.loss, [self.weights] * passes, inputs, targets, gradients))
+
+    def _sum_in_two_parts(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
+        """As a `Job` with `two_rounds=True` does."""
+        early = len(batch[0]) - round(self._late_share * len(batch[0]))
+        for part, own in zip(np.split(rows, 2, 1), (np.s_[:early], np.s_[early:]), strict=True):
+            inputs, targets, means = batch[0][own], batch[1][own], np.empty_like(part)
+            self._compute((inputs, targets), means, 2)
+            np.multiply(means, len(inputs) / len(batch[0]), out=part)
+        return self.summer.sum().reshape(2, -1).sum(0) / len(rows)
 
     def _sum_and_carry(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
         """As a `Job` with `carry=True` does."""

@@ -1,0 +1,3 @@
+# Two parts in one round
+
+Draft.

@@ -58,5 +58,5 @@ FOUR_PASSES = Row(0.86, workers=64, values=9_600_000, micro_batches=4)
 ROWS = {
     "one-pass": ONE_PASS,
     "four-passes": FOUR_PASSES,
-    "carry": replace(FOUR_PASSES, goal=0.96, run={"carry": True}),
+    "two-rounds": replace(FOUR_PASSES, goal=0.96, run={"two_rounds": True}),
 }

@@ -4,7 +4,6 @@ import json
 import os
 import time
 from collections import Counter
-from copy import deepcopy
 from pathlib import Path
 
 import pytest
@@ -26,7 +25,7 @@ class Script:
 
     device = "cpu"
     steps, epochs, micro_batches = None, 3, 2
-    carry = False
+    two_rounds = False
     options = {}
     faults = ()
     """Each is a worker, a place in the script, the first step at which it is due, and a signal."""
@@ -102,7 +101,7 @@ class Script:
         losses, updates = zip(*turns, strict=True)
         if self.steps is None and self.epochs is None:
             self.job.every(lambda: time.sleep(0.02), steps=1)
-        ends = {"steps": self.steps, "epochs": self.epochs, "carry": self.carry}
+        ends = {"steps": self.steps, "epochs": self.epochs, "two_rounds": self.two_rounds}
         self.job.run(losses, self.data(), update=updates, micro_batches=self.micro_batches, **ends)
         torch.save(self.outcome(), f"{self.name}.pt")
 
@@ -115,9 +114,7 @@ class Script:
             return loss(items)
 
         def recorded_update():
-            counted = {"members": self.job.members, "carried": self.job.carried}
-            counted["is_spike"] = self.job.is_spike
-            self.record("update", turn=turn, epoch=self.job.epoch, **counted)
+            self.record("update", turn=turn, epoch=self.job.epoch, members=self.job.members)
             self.at(f"update{turn or ''}")
             update()
 
@@ -182,7 +179,6 @@ def replay(crew, after_step=lambda script: None):
     """One process and no ring: what docs/job.md says that those steps compute."""
     script = variant(crew.script, is_replay=True)()
     script.job = job = _PlainJob()
-    kept = means = None
     for event in history(crew):
         job.step, job.epoch, job.sums = event["step"], event["epoch"], {}
         _, update = script.turns()[event["turn"]]
@@ -190,41 +186,22 @@ def replay(crew, after_step=lambda script: None):
         before = {name: script.model.get_buffer(name).clone() for name in saved}
         moved = dict.fromkeys(before, 0.0)
         script.model.zero_grad()
-        weight, late_weight, votes = 0.0, 0.0, Counter()
-        lasts = [each[-1] for each in event["members"].values() if each]
-        earlier, kept = kept, script.carry and deepcopy(script, {id(job): job})
+        weight = 0.0
         for batch, items in event["batches"]:
-            own = earlier if list(batch) in event["carried"] else script
-            job.step = event["step"] - (own is earlier)
-            first = {name: own.model.get_buffer(name).clone() for name in saved}
             seed_everything(0, "train", *batch)
-            result = own.turns()[event["turn"]][0](torch.tensor(items))
+            result = script.turns()[event["turn"]][0](torch.tensor(items))
             total, its_weight = result if isinstance(result, tuple) else (result, 1)
-            if script.carry and own is script and list(batch) not in lasts:
-                votes.update(_votes(total, script.model))
             total.backward()
-            if own is script:
-                weight += its_weight
-            else:
-                late_weight += its_weight
-                _add_differences(own.model, script.model, its_weight, means)
-            for name, value in first.items():
-                now = own.model.get_buffer(name).double()
-                now = now if own is script else now - value + before[name]
-                moved[name] += now / len(event["batches"])
-                own.model.get_buffer(name).data.copy_(value)
-        job.step = event["step"]
+            weight += its_weight
+            for name, value in before.items():
+                moved[name] += script.model.get_buffer(name).double() / len(event["batches"])
+                script.model.get_buffer(name).data.copy_(value)
         for name, mean in moved.items():
             buffer = script.model.get_buffer(name)
             buffer.data.copy_(mean if buffer.is_floating_point() else mean.round())
-        means = {}
         for parameter in script.model.parameters():
             if parameter.grad is not None:
-                stands_in = votes[parameter] >= 0 and not parameter.grad.is_sparse
-                stands_in &= not event["is_spike"]
-                parameter.grad /= (weight if stands_in else weight + late_weight) or 1
-                if stands_in:
-                    means[parameter] = parameter.grad.clone()
+                parameter.grad /= weight or 1
         seed_everything(0, "update", job.step, event["turn"])
         update()
         if vars(job).pop("is_discarded", False):
@@ -232,21 +209,6 @@ def replay(crew, after_step=lambda script: None):
         job.step += 1
         after_step(script)
     return script
-
-
-def _votes(loss, model):
-    trained = [each for each in model.parameters() if each.requires_grad]
-    gradients = torch.autograd.grad(loss, trained, retain_graph=True, allow_unused=True)
-    return {p: -2 if g is None else 1 for p, g in zip(trained, gradients, strict=True)}
-
-
-def _add_differences(earlier, model, weight, means):
-    for old, new in zip(earlier.parameters(), model.parameters(), strict=True):
-        difference, old.grad = old.grad, None
-        if new in means:
-            difference = (0 if difference is None else difference) - weight * means[new]
-        if difference is not None:
-            new.grad = difference if new.grad is None else new.grad + difference
 
 
 def check_against_plain_pytorch(crew, tolerance=2e-5, of_weights=None):

@@ -59,12 +59,6 @@ class Buffers:
             if (change := group.put_back()) is not None:
                 self.changes[name] = self.changes.get(name, 0.0) + change
 
-    def add_earlier(self, changes: Mapping[str, Tensor]) -> None:
-        """A carried batch's. A value that no fresh batch moves was set once, and must stay so."""
-        for name in changes.keys() & self.changes.keys():
-            fresh = self.changes[name]
-            self.changes[name] = torch.where(fresh == 0, fresh, fresh + changes[name])
-
     def average(self, step: Step, batches: int) -> dict[str, Tensor]:
         """Applies a step. Returns what `restore` needs to undo that."""
         before = {}

@@ -19,10 +19,6 @@ class Course:
     scaled_at: int = 0
     refusals: int = 0
     """Since the last round without trouble. While there are any, each gradient is examined."""
-    carries: bool = False
-    """The last round made an update, and the batches that were computed beside it may count."""
-    size: float | None = None
-    """Of the last step's fresh gradients, by which `carry` knows a spike."""
     agenda: list[str] = field(default_factory=list)
     """The tasks that are due before the next step."""
     stopped_under: list[int | None] | None = None

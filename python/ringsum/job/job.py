@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Any
 
-import numpy as np
 from torch import Tensor, nn
 from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -15,7 +14,6 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from ringsum.checkpoints import Checkpoints
 from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.options import Options
-from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
@@ -220,9 +218,10 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
-        # Left a quarter of the exposed time. Off since it raised a speech model's loss by 0.6%, and
-        # holds a second gradient. Turn it on when `wait_seconds` is well over a tenth of a step.
-        # See journal/hiding-the-sum.md.
+        # With four micro-batches it raised goodput from 8x% to 9x%. Off since it sends 1.6 times
+        # the bytes, and holds a second gradient and residual. Turn it on when `ringsum plan` says
+        # that it pays. See journal/two-parts-in-one-round.md.
+        two_rounds: bool = False,
         carry: bool = False,
     ) -> None:
         """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if any.
@@ -233,7 +232,8 @@ class Job:
             loss: Returns a batch's loss, or the sum of its losses and their weight.
             update: Finds the step's mean gradient in `.grad`. By default it steps the optimizer.
             micro_batches: How many batches each worker has in a step.
-            carry: The last of them is computed while the sum travels, and counts in the next step.
+            two_rounds: The first half of them is summed while the rest are computed.
+            carry: An earlier release had it in place of `two_rounds`. It is refused.
 
         Raises:
             JobError: The script has raised, or broken a rule. Uncaught, it exits with code 70.
@@ -259,13 +259,15 @@ class Job:
             whole_or_none("steps", steps),
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
-            bool(carry),
+            bool(two_rounds),
             **self._settings,
             processes=replica.size if replica else 1,
             rank=replica.rank if replica else 0,
         )
-        if carry and (recipe.micro_batches < LEAST_BATCHES or len(recipe.turns) > 1):
-            raise JobError(f"carry=True needs one loss, and micro_batches={LEAST_BATCHES} or more")
+        if carry:
+            raise JobError("replace carry=True by two_rounds=True. The checkpoints resume with it")
+        if two_rounds and recipe.micro_batches < 2:
+            raise JobError("two_rounds=True needs micro_batches=2 or more")
         if not any(layer.training for layer in self._objects["model"].modules()):
             logger.warning("the model trains in eval() mode; call model.train() before job.run()")
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
@@ -365,18 +367,6 @@ class Job:
         for seat, *batch in update.counted.tolist():
             members.setdefault(update.seats[seat], []).append(BatchId(*batch))
         return members
-
-    @property
-    def carried(self) -> list[BatchId]:
-        """Those of the batches that were computed in the step before, under `carry=True`."""
-        update = self._update("carried")
-        firsts = update.counted[np.searchsorted(update.counted[:, 0], np.sort(update.carriers))]
-        return [BatchId(*row) for row in firsts[:, 1:].tolist()]
-
-    @property
-    def is_spike(self) -> bool:
-        """Under `carry=True`, this step's gradient is too large to stand in for a carried batch."""
-        return self._update("is_spike").is_spike
 
     def discard(self) -> None:
         """Says that this step's gradient is not applied, so no later step has a trace of it."""

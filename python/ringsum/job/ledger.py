@@ -270,14 +270,6 @@ class Ledger:
         hand = self.hands.take([seat := self._seat_of[name]], axis=0)
         return self._play_one(hand, seat, self._turn(step, turn), ends, most), ended
 
-    def following(self, name: str, step: int, ended: Flags, most: int) -> list[BatchId]:
-        """A worker's likely batches in the next step, if those that it has drawn count."""
-        hand = self.hands.take([seat := self._seat_of[name]], axis=0)
-        self._play_one(hand, seat, self._turn(step, 0), ended[None], most)
-        for source in range(self._shape[0]):
-            self._tidy(hand, source)
-        return self._play_one(hand, seat, self._turn(step + 1, 0), lambda *_: False, _NONE)
-
     # ---- Apply: the same on every worker
 
     def count(

@@ -18,6 +18,7 @@ from ringsum.job.course import Course
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
+from ringsum.job.halves import as_one_round
 from ringsum.job.hyperparameters import Hyperparameters, check_schedulers_declared
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
@@ -90,7 +91,6 @@ class Machine:
         """The names in `identity` that the folder is to let pass."""
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
-        self._changed_ahead: str | None = None
         self._has_stale_reads = False
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
@@ -140,10 +140,6 @@ class Machine:
         )
         self.log.report(note)
         self.absences.report(note)
-        if self._changed_ahead:
-            note.details["changed"] = self._changed_ahead
-        if is_held or course.agenda:
-            self.training.carried = None
         if is_held:
             exchange.begin(None)
             return {}
@@ -170,15 +166,6 @@ class Machine:
             self._checked.add(kind)
         return exact
 
-    def work_ahead(self, loaders: Mapping[str, Loaders]) -> None:
-        """After a training round's note has left."""
-        self.training.work_ahead(loaders[self.recipe.catalogue.name])
-        self._changed_ahead = self.checks.changed_by_work()
-
-    def adopt_copy(self) -> None:
-        """A copy has replaced the state."""
-        self.training.carried = self._changed_ahead = None
-
     def apply(
         self,
         exchange: Exchange,
@@ -190,7 +177,7 @@ class Machine:
     ) -> None:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger = self.course, self.ledger
-        course.carries, ledger.fewer = False, notes.by_seat("draws")
+        ledger.fewer = notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
@@ -293,6 +280,8 @@ class Machine:
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         saved = self._codec | self._owed.take_loaded()
+        if saved.get("owed") and not self.recipe.two_rounds:
+            saved["owed"] = as_one_round(saved["owed"])
         fits = saved.get("order") == _ORDER_OF_TENSORS and _loads(ring, saved)
         if not fits:
             ring.load_state_dict(saved | {"codec": ring.state_dict()["codec"]})
@@ -340,7 +329,6 @@ class Machine:
                 f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
                 "load it. Prune or reparametrize it before you make the Job"
             )
-        self.course.carries = False  # A resume has no carried batch, and must do as we do.
         with self._owed.saving(ring_state) as rest:
             self._codec.update(rest, order=_ORDER_OF_TENSORS)
             yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}

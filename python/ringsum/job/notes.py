@@ -3,7 +3,7 @@
 1 byte    flags
 8         four digests of its state
 4         the round up to which it has written the log
-1 or more for each process: its time for a batch, and a bit: its first batch was carried
+1 or more for each process: its time for a batch
 0 or more for a stream, a bit for each micro-batch: it was the last of its shard
 0 or more for a stream, 4 bytes for each micro-batch: its shard's checksum so far
 rarely    4 bytes of length, and JSON: a failure, or scores
@@ -28,7 +28,6 @@ from ringsum.job.data import BatchId
 from ringsum.job.ledger import Flags, seat_of
 from ringsum.job.seeds import Integers, number_of
 
-CARRIED = 128
 _BY_SEAT = "failed", "draws", "slow"
 
 

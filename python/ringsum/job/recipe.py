@@ -52,7 +52,7 @@ class Recipe:
     steps: int | None
     epochs: int | None
     micro_batches: int
-    carry: bool
+    two_rounds: bool
     save_every: int | None
     exact_saves: bool
     loss_scale: float | None

@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, cast
 
 from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
@@ -111,7 +112,10 @@ class Rounds:
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         sizes = {name: size for name, (size,) in self._checkpoints.shapes.items()}
         recipe, sizes = self._recipe, sizes | self._machine.training.sizes
-        replica = self._replica
+        replica, halves = self._replica, self._machine.training.halves
+        if recipe.two_rounds:
+            summed, options = halves.make_twins(recipe.objects["model"], recipe.parameters, options)
+            recipe = replace(recipe, parameters=summed)
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
@@ -176,7 +180,7 @@ class Rounds:
         return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
-        note, exact, may_carry, seconds = Note(), {}, False, 0.0
+        note, exact, seconds = Note(), {}, 0.0
         # A slow worker's signals and slices would go unheard, so every other note comes alone.
         is_slow = self._unheard >= _MOST_TRIES and self._purpose == "training"
         only_reports = is_slow and (self._unheard - _MOST_TRIES) % 2 == 0
@@ -184,7 +188,6 @@ class Rounds:
             if self._is_new:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
-            may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
@@ -205,11 +208,7 @@ class Rounds:
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
-        if may_carry:
-            exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working():
-                self._machine.work_ahead(self._loaders)
-        elif note.flags & Flag.PLAYED and not self._replica:
+        if note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)
             exchange.foresee()
         outcome = exchange.finish(lambda: exact, lambda: self._note)
@@ -375,7 +374,6 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
-        self._machine.adopt_copy()
         self._machine.log.take_over(self._owed)
 
 

@@ -45,8 +45,8 @@ class Sums:
 
     # ---- Work
 
-    def begin(self, added: Mapping[str, Tensor] = {}) -> None:
-        self.added = dict(added)
+    def begin(self) -> None:
+        self.added = {}
 
     def begin_forward(self) -> None:
         self._in_forward = set()

@@ -20,7 +20,7 @@ from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.recipe import Recipe
 
-_SETTINGS = ["steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "carry"]
+_SETTINGS = ["steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "two_rounds"]
 _SETTINGS += ["save_every", "exact_saves"]
 
 

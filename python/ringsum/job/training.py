@@ -4,10 +4,9 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable, Mapping, Sized
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
-from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -19,24 +18,17 @@ from ringsum.checkpoints.resuming import CARRIER
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
-from ringsum.job.carry import (
-    LEAST_BATCHES,
-    MOST_EXCESS,
-    Carried,
-    Survey,
-    marks_of_gradients,
-    sketch,
-)
 from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId, Unready
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
+from ringsum.job.halves import Halves
 from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import SEEKING, Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes, frozen
-from ringsum.job.notes import CARRIED, Flag, Note, Notes
+from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import check_order
 from ringsum.job.pace import Pace
 from ringsum.job.recipe import Recipe
@@ -62,10 +54,6 @@ class _NotFinite(BatchFailed):
     """The gradient is not, after this batch. An earlier one of the step may be the cause."""
 
 
-class _Outweighed(Exception):
-    """A carried batch weighs far more than the fresh ones, by whose weight it would be divided."""
-
-
 @dataclass
 class Update:
     """What `update` may ask about its round."""
@@ -74,12 +62,9 @@ class Update:
     seats: list[str]
     counted: Integers
     """Each batch's seat, epoch, unit and position."""
-    carriers: Integers
-    """The seats whose first batch was carried."""
     sums: dict[str, Tensor]
     loss: float
     weight: float
-    is_spike: bool = False
     is_discarded: bool = False
 
 
@@ -106,8 +91,9 @@ class Training:
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
         self.sizes = {"(loss)": 2, **buffers.sizes, **self.sums.sizes}
         """Of the exact tensors that travel beside the gradient."""
-        if recipe.carry:
-            self.sizes |= Survey.sizes(len(recipe.parameters))
+        self.halves = Halves()
+        self._divisor: float | None = None
+        """This worker's weight when it began to hand in its gradient."""
         self.batch: BatchId | None = None
         """The one that the script's loss is working on."""
         self.update: Update | None = None
@@ -132,9 +118,6 @@ class Training:
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
         self._draws = recipe.micro_batches
-        self.carried: Carried | None = None
-        self._to_carry: Callable[[], list[BatchId]] = list
-        """Lists the next step's batches, if this round may compute the first of them."""
         self._usual_seconds = self._seconds_to_seek = 1.0
         """Of a round's work, and the most that this one may spend on reading past half a shard."""
         self._update_seconds = 0.0
@@ -142,8 +125,6 @@ class Training:
         """This worker's last gradient was not finite, so it examines its batches one by one."""
         self._repeat_last: Callable[[], None] | None = None
         """Repeats a batch of this round. Only the commit shows that its gradient was finite."""
-        self._is_level = False
-        """The last round counted this worker, which could have carried a batch as the rest did."""
 
     # ---- Work
 
@@ -155,8 +136,7 @@ class Training:
         name = seat_of(exchange.ring.name, self._recipe.rank)
         began, course = time.monotonic(), self._course
         if not course.turn:
-            is_behind = course.carries and not self._is_level
-            self._draws = max(1, self._pace.batches - is_behind)
+            self._draws = self._pace.batches
             if self._draws > 1 and self._may_sit_out(exchange):
                 # A stream's last draw cannot be put off, since no other may come to its shard.
                 most = self._draws - (not self._catalogue.data.is_indexed)
@@ -165,7 +145,6 @@ class Training:
         self._draws = self._draws_apart(name, self._draws)
         if self._draws < self._recipe.micro_batches:
             note.details["draws"] = self._draws
-        carried, self.carried, self._to_carry = self.carried, None, list
         self._seconds_to_seek = math.inf if exchange.ring.waits_for_all else self._usual_seconds
         try:
             batches = self._draw(name, loaders, note)
@@ -173,30 +152,20 @@ class Training:
             if batches is not None:
                 if self._may_sit_out(exchange):
                     self._is_wary |= self._failures.doubts(self._catalogue, batches)
-                if self._is_wary or not (
-                    batches and self._recipe.carry and self._all(self._counts(carried, batches))
-                ):
-                    carried = None
                 drawn_at = time.monotonic()
-                exact = self._compute(exchange, batches, carried)
+                exact = self._compute(exchange, batches)
                 self._tell_times(exchange, drawn_at - began, time.monotonic() - drawn_at, batches)
                 self._is_wary, note.finished = False, [*batches]
                 if batches:
                     self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
-                    seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
-                    note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
+                    seconds = (time.monotonic() - began) / len(batches)
+                    note.paces = [self._pace.mark(seconds)]
                     self._repeat_last = partial(self._repeat, last := max(batches), batches[last])
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
-                    if self._recipe.carry and self._may_carry(exchange, batches):
-                        assert note.ended is not None
-                        drawn = name, course.step, note.ended, self._draws
-                        self._to_carry = partial(self.ledger.following, *drawn)
                     exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
-        except _Outweighed:
-            pass
         except Unready as unready:
             if unready.why == SEEKING:
                 note.details[SEEKING] = True
@@ -234,47 +203,6 @@ class Training:
                     return draws - (len(batches) > 1 and self._catalogue.data.is_indexed)
         return most
 
-    def work_ahead(self, loaders: Loaders) -> None:
-        """While the sum travels. A batch that fails here does so again when it is due."""
-        batches, self._to_carry, read = self._to_carry(), list, None
-        if len(batches) >= LEAST_BATCHES and not self._failures.doubts(self._catalogue, batches):
-            with suppress(BatchFailed):
-                read = self._failures.read(loaders, batches[0], self._seconds_to_seek)
-        if not self._all(read is not None and read.pickled is not None) or not read:
-            return
-        self._begin_sums()
-        with suppress(BatchFailed):
-            scale = self._course.loss_scale
-            loss, weight = self._backward(batches[0], read, scale, 0.0, None)
-            summed: list[Tensor] = [*self._recipe.parameters.values()]
-            gradients = {each: each.grad for each in summed if each.grad is not None}
-            units = scale * self._as_in_gradients(weight)
-            results = gradients, dict(self._buffers.changes), self.sums.added
-            self.carried = Carried(batches[0], self._terms(), loss, weight, units, *results)
-        self._clear_gradients()
-
-    def _may_carry(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> bool:
-        """Not beside a doubted batch, which would be blamed if the carried one killed us."""
-        if not batches or self._course.refusals or self._pace.batches < LEAST_BATCHES:
-            return False
-        return not (exchange.ring.behind or self._failures.doubts(self._catalogue, batches))
-
-    def _counts(self, carried: Carried | None, batches: Mapping[BatchId, Read]) -> bool:
-        if not carried or not self._course.carries or self._course.refusals:
-            return False
-        is_next = len(batches) >= LEAST_BATCHES and next(iter(batches)) == carried.batch
-        return is_next and carried.updates == 1 and carried.terms == self._terms()
-
-    def _terms(self) -> object:
-        return self._course.loss_scale, self._modes.state_dict()
-
-    def _as_in_gradients(self, own: Any) -> Any:
-        return own
-
-    def _all(self, holds: bool) -> bool:
-        """On all the processes that must make the same passes."""
-        return holds
-
     def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
         def read(batch: BatchId) -> Read:
             if batch not in seen:
@@ -298,40 +226,26 @@ class Training:
             note.details["missing"] = missing
         return {batch: each for batch, each in reads.items() if each.pickled is not None}
 
-    def _compute(
-        self, exchange: Exchange, batches: Mapping[BatchId, Read], carried: Carried | None
-    ) -> dict[str, Tensor]:
+    def _compute(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> dict[str, Tensor]:
         """The last backward pass hides the exchange, unless gradients must first be examined."""
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
-        losses, weight = {}, 0.0
+        losses, weight, self._divisor = {}, 0.0, None
         self._begin_sums()
-        if carried:
-            losses[carried.batch] = carried.loss
-            self.sums.begin(carried.added)
-            for parameter in [*carried.gradients]:
-                parameter.grad = carried.gradients.pop(parameter)
-        survey = Survey([*self._recipe.parameters.values()]) if self._recipe.carry else None
         for at, (batch, read) in enumerate(batches.items(), 1):
-            if batch in losses:
-                continue
-            hides = exchange if at == len(batches) and not is_careful else None
+            left = len(batches) - at
+            hides = None if left or is_careful else exchange
             with self._failures.last_batch.at(self._catalogue, batch):
                 losses[batch], weight = self._backward(batch, read, scale, weight, hides)
             if is_careful or (self._is_wary and not hides):
                 self._examine(batch, read)
-            if survey and at < len(batches):
-                survey.note_batch(weight, is_last=at == len(batches) - 1)
+            if self.halves and left <= at + 1 and not is_careful:
+                self._begin(exchange, weight, scale)
         if is_careful or not batches:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
-        if carried:
-            self._buffers.add_earlier(carried.changes)
-        total, unweighed = _total(losses), carried.weight if carried else 0.0
-        if unweighed > 2 * weight:
-            raise _Outweighed
-        exact = {"(loss)": torch.tensor([total, unweighed], dtype=torch.float32, device="cpu")}
-        return exact | (survey.results(scale) if survey else {})
+        totals = [_total(losses), weight - (self._divisor or 0.0)]
+        return {"(loss)": torch.tensor(totals, dtype=torch.float32, device="cpu")}
 
     def _backward(
         self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
@@ -377,8 +291,12 @@ class Training:
         return is_own and not (self._recipe.loss_scale or exchange.ring.waits_for_all)
 
     def _begin(self, exchange: Exchange, weight: float, scale: float) -> None:
-        omitted = [CARRIER, *self.sums.unused_pages()]
-        exchange.begin(weight, scale, is_sum=True, unscaled=True, omitted=omitted)
+        """Once a round. The weight of later batches travels with the loss."""
+        if self._divisor is None:
+            self._divisor, omitted = weight, [CARRIER, *self.sums.unused_pages()]
+            exchange.begin(weight, scale, is_sum=True, unscaled=True, omitted=omitted)
+            if self.halves:
+                exchange.add_early(self.halves.set_aside())
 
     def _forward(self, batch: BatchId, read: Read) -> tuple[Tensor, float]:
         turn, values = self._recipe.turns[self._course.turn], read.batch()
@@ -420,6 +338,7 @@ class Training:
 
     def _clear_gradients(self) -> None:
         self._graph = None
+        self.halves.clear()
         for parameter in self._all_parameters:
             parameter.grad = None
 
@@ -430,7 +349,7 @@ class Training:
         counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
         if counted is not None and isinstance(outcome, Step) and not _is_all_masked(outcome):
-            self._update(exchange, outcome, epoch, counted, notes)
+            self._update(exchange, outcome, epoch, counted)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
         repeat, self._repeat_last = self._repeat_last, None
@@ -478,52 +397,26 @@ class Training:
         return counted
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
-        if self._recipe.carry:
-            has_played = exchange.ring.name in notes.having(Flag.PLAYED)
-            self._is_level = has_played and self._pace.batches >= LEAST_BATCHES
         if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
-            self._pace.follow(notes.paces() % CARRIED)
+            self._pace.follow(notes.paces())
 
-    def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], weight: float) -> bool:
-        """Each average comes with a loan. The carried batch repays it, or it is taken back now.
-
-        Returns whether the step holds a spike.
-        """
-        parameters: list[Tensor] = [*self._recipe.parameters.values()]
-        usual = compress(parameters, Survey.are_usual(step.sums))
-        means = {p: averages[p] for p in usual if p in averages and not averages[p].is_sparse}
-        size = math.hypot(*self._as_in_gradients(sketch(parameters, means.get)))
-        course, fresh = self._course, Survey.size(step.sums)
-        least = min((each for each in (fresh, course.size) if each is not None), default=math.inf)
-        if is_spike := size > MOST_EXCESS * least:
-            means, self.carried = {}, None
-        course.size = fresh
-        for parameter in averages.keys() - means.keys():
-            private.local(averages[parameter]).mul_(float(step.sums["(weight)"][0]) / weight)
-        if self.carried:
-            self.carried.subtract(means)
-        return is_spike
-
-    def _update(
-        self, exchange: Exchange, step: Step, epoch: int, counted: Integers, notes: Notes
-    ) -> None:
-        course, (total, carried_weight) = self._course, step.sums["(loss)"].tolist()
-        weight = float(step.sums["(weight)"][0]) + carried_weight
+    def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
+        course, (total, late_weight) = self._course, step.sums["(loss)"].tolist()
+        weight = (divisor := float(step.sums["(weight)"][0])) + late_weight
         moved = self._buffers.average(step, len(counted))
         if (averages := exchange.averages(step)) is not exchange.foreseen:
             self._clear_gradients()
         for parameter in self._not_summed:
             parameter.grad = None
-        carriers, is_spike = counted[:0, 0], False
-        if self._recipe.carry:
-            is_spike = bool(weight) and self._stand_in(step, averages, weight)
-            carriers = self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
         exchange.set_gradients(averages)
+        self.halves.join()
+        for parameter in self._recipe.parameters.values() if late_weight else ():
+            if parameter.grad is not None:
+                private.local(parameter.grad).mul_((divisor or 1.0) / weight)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
         loss = total / (weight or 1.0)  # As the ring has divided the gradients.
-        update = Update(epoch, self.ledger.seats, counted, carriers, sums, loss, weight)
-        self.update, update.is_spike = update, is_spike
+        self.update = update = Update(epoch, self.ledger.seats, counted, sums, loss, weight)
         began = time.monotonic()
         try:
             with blaming(f"update(), at step {course.step},"):
@@ -536,10 +429,6 @@ class Training:
         is_first = not (course.step or course.has_updated)
         course.lacks_weight = not weight and (is_first or course.lacks_weight)
         course.has_updated = True
-        has_new_epoch = self._catalogue.data.is_indexed and self.ledger.epoch > epoch
-        course.carries = self._recipe.carry and not (
-            update.is_discarded or has_new_epoch or not weight
-        )
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}
@@ -567,7 +456,7 @@ class Training:
 
 
 def _is_all_masked(step: Step) -> bool:
-    return not (step.sums["(weight)"][0] or step.sums["(loss)"][0])
+    return not (step.sums["(weight)"][0] or step.sums["(loss)"].any())
 
 
 def _total(losses: Mapping[BatchId, Tensor]) -> float:
@@ -595,3 +484,8 @@ def are_finite(tensors: Iterable[Tensor | None]) -> bool:
     """So must their squares be, for the codec."""
     dense = (private.local(each).to_dense() for each in tensors if each is not None)
     return all(each.float().square().sum().isfinite() for each in dense)
+
+
+def marks_of_gradients(parameters: Iterable[Tensor]) -> list[tuple[int, int] | None]:
+    gradients = (each.grad for each in parameters)
+    return [g if g is None else (id(g), private.version(private.local(g))) for g in gradients]

@@ -45,6 +45,9 @@ logger = logging.getLogger("ringsum")
 _LEAST_LOSS_SCALE = 1e-30
 """Much lower, and unscaling would itself overflow, on the healthy workers too."""
 
+LATE, LATE_MARK = "(late) ", "+"
+"""Before the name of a parameter that is handed in after its twin, and before the ring's name."""
+
 T = TypeVar("T")
 Outcome = Step | BadInput
 Metadata = Mapping[str, Array]
@@ -100,6 +103,9 @@ class Exchange:
         self._computed: list[Event] = []
         self._by_name = {name: parameter for parameter, name in self._names.items()}
         self._values = sum(parameter.numel() for parameter in self._names)
+        late = (p for name, p in parameters.items() if name.startswith(LATE))
+        self._early_values = sum(parameter.numel() for parameter in late)
+        self._late_values = self._values - self._early_values
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: list[tuple[Mapping[str, Memory], float]] = []
         self._into: dict[str, Tensor] = {}
@@ -239,11 +245,11 @@ class Exchange:
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
-        self._expects_all = self._has_gradients and self.bridge.expect_all(self._by_name)
+        self._expect_all()
         if not isinstance(self.bridge, HostBridge):
             return _core.Bucket(running, self._mark, self._add_collected)
         if self._pending and self._expects_all and not self._row_counts:
-            terms = self._lacking, self._add_collected, self._factor, self._values
+            terms = self._lacking, self._add_collected, self._factor, self._late_values
             self._lender = _core.Lender(self.ring._core, LENDING, *terms)
             self._pending.add_by(self._lender.repeat)
         return _core.Bucket(running, None, self._lender or self._add_collected)
@@ -258,6 +264,16 @@ class Exchange:
             self._into[self._names[parameter]] = into
         if gradient is not None and self._has_gradients:
             self._add([parameter], [gradient], [self.bridge.mark()])
+
+    def add_early(self, parameters: Sequence[Tensor]) -> None:
+        """Before `handing_in`, for those that get no more gradient in this step."""
+        assert self._pending is not None
+        self._expect_all()
+        unused = [self._names[parameter] for parameter in parameters if parameter.grad is None]
+        self._pending._omit(unused)
+        for parameter in parameters:
+            self.add(parameter, parameter.grad)
+        self._send_bucket()
 
     def add_all(
         self,
@@ -454,8 +470,9 @@ class Exchange:
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
         if not self._lender:  # Beside its gradients, the rest are too few to wait for.
-            added = self._values_added
-            self._bucket_ends = added + _core.bucket_values(added, self._values)
+            added, early = self._values_added, self._early_values
+            part = (added, early) if added < early else (added - early, self._late_values)
+            self._bucket_ends = added + _core.bucket_values(*part)
         for name in () if self._expects_all else bucket:
             self._expect(self._by_name[name], name)
         if bucket:
@@ -480,6 +497,10 @@ class Exchange:
         closed = self.bridge.close()
         self._loss_scale = None
         return closed
+
+    def _expect_all(self) -> None:
+        if self._has_gradients and not self._expects_all:
+            self._expects_all = self.bridge.expect_all(self._by_name)
 
     def _expect(self, parameter: Tensor, name: str) -> None:
         if (into := self._into.get(name)) is not None and into.is_contiguous():
@@ -542,8 +563,10 @@ class Exchange:
 
 def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:
     """The ring sorts tensors by name and sends the last first, as backward yields them."""
-    digits = len(str(len(parameters)))
-    return {p: f"{at:0{digits}}:{name}" for at, (name, p) in enumerate(parameters.items())}
+    plain = dict.fromkeys(name.removeprefix(LATE) for name in parameters)
+    names = {name: f"{at:0{len(str(len(plain)))}}:{name}" for at, name in enumerate(plain)}
+    names |= {LATE + name: LATE_MARK + its for name, its in names.items()}
+    return {parameter: names[name] for name, parameter in parameters.items()}
 
 
 def _only_rows(dense: Tensor, rows: Tensor) -> Tensor:

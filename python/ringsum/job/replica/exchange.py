@@ -108,6 +108,10 @@ class ReplicaExchange:
     def add(self, parameter: Tensor, gradient: Tensor | None) -> None:
         self._gradients.add(parameter, gradient)
 
+    def add_early(self, parameters: Sequence[Tensor]) -> None:
+        for parameter in parameters:
+            self.add(parameter, parameter.grad)
+
     def settle(self, note: Note, exact: _Exact, is_ready: bool) -> tuple[Note, _Exact]:
         """On the first process, returns the replica's. Until the job `is_ready`, none plays."""
 
@@ -122,13 +126,6 @@ class ReplicaExchange:
             note.flags, note.is_idle, self._is_spoilt = note.flags & ~Flag.PLAYED, False, False
         self._processes.call("a round's notes", settle, (note, exact))
         return (Note(), {}) if self._processes.rank else (note, exact)
-
-    def submit(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> None:
-        """It is a call that all make, so that no step commits with a dead process's part."""
-        self._gradients.flush()
-        self.ring.call(
-            "a hand-in", lambda _: None if self._takes_back else self._real.submit(metadata, note)
-        )
 
     def finish(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> Outcome:
         def finish() -> Outcome:

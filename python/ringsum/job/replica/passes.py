@@ -16,7 +16,6 @@ from torch import Tensor, nn
 
 from ringsum.core.errors import Error
 from ringsum.core.step import Array
-from ringsum.job.carry import marks_of_gradients
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
@@ -24,7 +23,7 @@ from ringsum.job.notes import Note
 from ringsum.job.order import Reordered
 from ringsum.job.replica.draws import drawing_whole
 from ringsum.job.tasks import Tasks
-from ringsum.job.training import Training, are_finite
+from ringsum.job.training import Training, are_finite, marks_of_gradients
 from ringsum.replicas import fsdp
 from ringsum.replicas.processes import Processes
 from ringsum.torch.exchange import Exchange
@@ -197,19 +196,6 @@ class ShardedTraining(Training):
         except _Abandoned:
             exchange.begin(None)
             return {}
-
-    def work_ahead(self, loaders: Loaders) -> None:
-        self._lenders = {}
-        with suppress(_Abandoned):
-            super().work_ahead(loaders)
-
-    def _as_in_gradients(self, own: Any) -> Any:
-        """FSDP has averaged all the processes' gradients."""
-        processes = self._passes.processes
-        return sum(processes.gather("a carried batch's weight or stand-in", own)) / processes.size
-
-    def _all(self, holds: bool) -> bool:
-        return all(self._passes.processes.gather("a carried batch", holds))
 
     def _draw(self, name: str, loaders: Loaders, note: Note) -> _Batches | None:
         try:

@@ -70,7 +70,6 @@ class BenchJob:
     """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
     micro_batches: int = 1
     """They share those seconds, and the last one's backward pass hands the tensors in."""
-    carry: bool = False
     tcp_compression: float | None = None
     """The bare TCP ring moves a float32 ring's bytes over this. By default, as the floor does."""
     flush: bool = False

@@ -62,8 +62,8 @@ class ThroughJob(Torch):
     def _train(self) -> None:
         data = Batches(range(1 << 40), 1, list, shuffle=False)
         try:
-            parts, carry = self.job.micro_batches, self.job.carry
-            self._trainer.run(self._loss, data, update=self._halt, micro_batches=parts, carry=carry)
+            parts = self.job.micro_batches
+            self._trainer.run(self._loss, data, update=self._halt, micro_batches=parts)
         except BaseException as error:
             self._halts.put(error)
 

@@ -71,7 +71,6 @@ def bench(
     micro_batches: Annotated[
         int, typer.Option(min=1, help="They share a step's forward and backward seconds.")
     ] = BenchJob.micro_batches,
-    carry: Annotated[bool, typer.Option(help="As job.run's, for `job`.")] = False,
     # Times a checkpoint's step, and gains nothing: a flush took 1.27 to 1.32 times float32's wire
     # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
     # journal/flushes-and-absent-gradients.md.
@@ -114,8 +113,6 @@ def bench(
         raise typer.BadParameter("--dtype and --device need --backend torch or job")
     if flush and (backends != [Backend.RINGSUM] or not warmup):
         raise typer.BadParameter("--flush needs --backend ringsum, and a step to warm up")
-    if carry and (backends != [Backend.JOB] or micro_batches < 3):
-        raise typer.BadParameter("--carry needs --backend job, and --micro-batches 3 or more")
     with ExitStack() as stack:
         run: Callable[[BenchJob], Record | None]
         if workers:
@@ -142,7 +139,6 @@ def bench(
             forward=forward,
             backward=backward,
             micro_batches=micro_batches,
-            carry=carry,
             flush=flush,
             min_workers=min_workers,
             traced=trace is not None,

@@ -39,9 +39,12 @@ def run(row: Row, seed: int) -> Steps:
         with Fleet(command, row.workers, **options) as fleet:
             fleet.start()
             while any(worker.running for worker in fleet.workers.values()):
-                if row.faults and row.warm_up <= len(read(folder)) < row.warm_up + row.steps:
+                made = len(read(folder))
+                time.sleep(0.5)
+                if made == row.warm_up + row.steps:
+                    break  # The last save would only take time.
+                if row.faults and made >= row.warm_up:
                     row.faults(fleet, seed)
-                time.sleep(0.2)
         steps = read(folder)
         items = {tuple(batch): its for batch, its in lines_of(folder, "batches")}
         for line in (line for lines in steps.values() for line in lines if "batches" in line):

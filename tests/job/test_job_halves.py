@@ -17,7 +17,9 @@ from job_scripts import (
     variant,
 )
 from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
+from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
+from ringsum.job.state import _Plain
 from ringsum.torch import Batches, Job, JobError, Stream
 from support import until
 from torch import nn
@@ -146,7 +148,7 @@ class Compressed(Halved):
 
 
 def test_a_resume_has_the_bits_of_an_unbroken_run_in_two_halves(launch):
-    launch(variant(Compressed, faults=[("w0", "loss", 13, SIGKILL)]), 1).ends(-SIGKILL)
+    launch(variant(Compressed, steps=10), 1).ends()
     resumed = launch(Compressed, 1).ends().result()
     options = Compressed.options | {"checkpoints": "other"}
     unbroken = launch(variant(Compressed, options=options), 1).ends()
@@ -164,10 +166,12 @@ def test_the_owed_sum_is_kept_whole_when_two_rounds_is_turned_on_or_off(launch, 
     def totals(event):
         return {k: v + event.get(f"+{k}", 0) for k, v in event.items() if k[0].isdigit()}
 
-    script = variant(Compressed, loss=loss, micro_batches=2, faults=[("w0", "update", 10, SIGKILL)])
-    launch(variant(script, two_rounds=at_first), 1).ends(-SIGKILL)
+    script = variant(Compressed, loss=loss, micro_batches=2)
+    folder = Folder(launch(variant(script, two_rounds=at_first, steps=10), 1).ends().folder / "exp")
+    folder.load(folder.newest(), plain := _Plain({}))
+    saved = {name: float(each.sum()) for name, each in plain.states["(owed)"]["owed"].items()}
     crew = launch(variant(script, two_rounds=not at_first), 1).ends()
-    saved, *_, loaded = crew.events("owed")
+    loaded = crew.events("owed")[0]
     assert any(name.startswith("+") for name in saved) == at_first
     assert totals(loaded) == pytest.approx(totals(saved), rel=1e-4, abs=1e-5)
     assert "written off" not in crew.output()

@@ -39,7 +39,7 @@ class Row:
     @property
     def is_gated(self) -> bool:
         """Whether it runs ringsum as `DataParallel` would set it up."""
-        has_defaults = self.run.settings == _defaults(self.run.optimizer) and not self.run.carried
+        has_defaults = self.run.settings == _defaults(self.run.optimizer)
         return (
             self.run.method == "ringsum" and has_defaults and self.run.rate == self.reference.rate
         )
@@ -210,11 +210,11 @@ STUDIES = {
         ),
         gate_percent=0.3,
     ),
-    "carry": Study(
-        "The last micro-batch counts in the next step",
+    "two-rounds": Study(
+        "The second half of each step travels at 1 bit",
         by_name(
-            *(rows(SMALL[:2], 10, f"of {n}", workers=8, carried=1 / n) for n in (8, 4)),
-            rows(SMALL[:2], 10, "none", workers=8),
+            *(rows(SMALL[:1], 5, f"{n} workers", workers=n) for n in (8, 32)),
+            *(rows(SMALL[:1], 5, f"{n} in halves", workers=n, late_share=0.5) for n in (8, 32)),
         ),
         gate_percent=0.3,
     ),

@@ -122,6 +122,8 @@ def test_a_sharded_replica_goes_on_when_its_only_batch_has_been_dropped(replicas
 
 @pytest.mark.parametrize("environment", [{}, {"RINGSUM_SIMULATED_DEVICE": "1e9"}])
 def test_the_early_half_travels_before_the_last_batch_is_computed(launch, environment):
+    early_bytes = 512 * 512 / 4
+
     class Waiting(Halved):
         epochs, steps, micro_batches, losses = None, 3, 4, 0
         options = {"bits": None, "straggler_wait": math.inf}
@@ -134,7 +136,7 @@ def test_the_early_half_travels_before_the_last_batch_is_computed(launch, enviro
             if self.losses % 4 == 1:
                 self.sent = ring.bytes_sent
             elif self.losses % 4 == 3:
-                until(lambda: ring.bytes_sent - self.sent > 0.9 * 512 * 512 / 4)
+                until(lambda: ring.bytes_sent - self.sent > early_bytes / 2)
             self.record("widths", **ring.tensor_bits)
             return super().loss(items)
 
@@ -224,7 +226,7 @@ def test_a_spike_in_one_batch_counts_once_with_its_weight(launch, item):
 
     crew = launch(variant(Rare, loss=loss, update=update, steps=7), 1).ends()
     gradients = [event["value"] for event in crew.events("gradient")]
-    assert gradients == pytest.approx([1, 1, 1, 1001 / 3, 1, 1, 1])
+    assert gradients == pytest.approx([1, 1, 1, 1002 / 3, 1, 1, 1])
 
 
 @pytest.mark.parametrize("weighty", [0, 4], ids=["early", "late"])

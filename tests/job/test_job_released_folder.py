@@ -49,3 +49,10 @@ def test_a_folder_of_the_last_codec_with_learned_scales_resumes_with_its_codecs_
     ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
     assert json.loads(ended.stdout)["counts"] == [2] * 20
     assert "afresh" not in ended.stderr
+
+
+@pytest.mark.parametrize("way", ["two_rounds", "plain"])
+def test_a_folder_that_was_saved_under_carry_resumes_with_each_batch_once(tmp_path, way):
+    shutil.copytree(RELEASED / "carried", tmp_path / "carried")
+    command = [sys.executable, RELEASED / "carried.py", way]
+    assert json.loads(subprocess.check_output(command, cwd=tmp_path)) == [True, [1] * 60]

@@ -18,7 +18,7 @@ def draw(seed):
     return case | dict(
         sizes=case["sizes"] if case["processes"] else pick([[3, 4], [4, 5, 6], [6, 8]]),
         micro_batches=pick([[4], [3, 6], [1, 2, 4]]),
-        carry=pick([True, True, False]),
+        two_rounds=pick([True, True, False]),
         gan=pick([True] + [False] * 5),
         width=pick([8, 200, 200]),
         spikes=pick([0, 1e5]),

@@ -97,9 +97,8 @@ PLANTS += [
 SICK = f"{JOB} processes=[] sharded=[] micro_batches=[4]"
 PLANTS += [
     ("wide", 0, "P11", "seconds=1 plant=true"),
-    ("job_sick", 0, "J3", f'{SICK} faults=["stall"] carry=true plant=carries_it_whole'),
-    ("job_sick", 0, "J23", f'{SICK} faults=["stall"] carry=true spikes=1e5 plant=sees_no_spike'),
+    ("job_sick", 0, "J3", f'{SICK} faults=["stall"] two_rounds=true plant=drops_a_half'),
     ("job_sick", 0, "J5", f'{SICK} faults=["slow_worker"] seconds=30 plant=counts_the_undrawn'),
 ]
-SICK += ' carry=false spikes=1e5 width=200 settings={"compression":16,"heartbeat_timeout":3}'
+SICK += ' two_rounds=false spikes=1e5 width=200 settings={"compression":16,"heartbeat_timeout":3}'
 PLANTS += [("job_sick", 0, "J24", f'{SICK} faults=["stall"] seconds=40 plant=keeps_a_spike')]

@@ -38,7 +38,7 @@ def draw(seed):
         save_every=pick([3, 7, 20]),
         keep=pick([1, 3]),
         generations=pick([True, False]),
-        carry=pick([True, False]),
+        two_rounds=pick([True, False]),
         overlaps_saves=pick([True, False]),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
         width=8,

@@ -3,7 +3,6 @@
 import json
 import re
 from collections import Counter, defaultdict
-from itertools import pairwise
 from types import SimpleNamespace
 
 from .launch import LEFT, PAUSED
@@ -34,7 +33,6 @@ def judge(case, records, verdict):
     conservation(of["got"], events, verdict)
     shares(line, verdict)
     spikes(case, line, verdict)
-    named_spikes(case, line, verdict)
     endings(of, saved, events, verdict)
     errors(of, verdict)
     log(of, verdict)
@@ -246,14 +244,11 @@ def conservation(got, events, verdict):
 
 
 def shares(line, verdict):
-    """A worker carries one batch at most for each process, and only beside two fresh ones."""
+    """Counts the kinds of update that the run has had."""
     for each in (each for each in line if each.what == "update"):
-        for name, own in each.members.items():
-            carried = sum(batch in each.carried for batch in own)
-            is_right = 3 * carried <= len(own) * each.terms["carry"]
-            verdict.hold("J23", is_right, f"{name} carried {carried} of {own} in step {each.step}")
         sizes = [len(own) for own in each.members.values()]
-        has = dict(carried=each.carried, fewer=max(sizes) - min(sizes) > 1, late=each.late)
+        has = dict(fewer=max(sizes) - min(sizes) > 1, late=each.late)
+        has["halves"] = each.terms["two_rounds"]
         verdict.counts["updates: " + ("+".join(key for key in has if has[key]) or "plain")] += 1
 
 
@@ -263,21 +258,6 @@ def spikes(case, line, verdict):
         if each.step % SPIKES_EVERY not in (*SPIKE, SPIKE.stop):
             most = max(one.abs().max().item() for one in unpack(each.gradients).values())
             verdict.hold("J24", most < case.spikes / 1000, f"step {each.step} has {most:.3g}")
-
-
-def named_spikes(case, line, verdict):
-    """The replay takes `job.is_spike` on trust, so it must be true where a spike begins."""
-    for before, each in pairwise(each for each in line if each.what == "update"):
-        text = f"step {each.step} has a batch that was carried out of a spike"
-        verdict.hold("J23", not (before.is_spike and each.carried), text)
-        if not each.terms["carry"]:
-            continue
-        verdict.counts["updates that may carry"] += 1
-        verdict.counts["of those, called spikes"] += each.is_spike
-        fresh = max(sum(id not in before.carried for id in own) for own in before.members.values())
-        begins = case.spikes and each.step % SPIKES_EVERY == SPIKE.start
-        if begins and before.terms["carry"] and fresh > 1:
-            verdict.hold("J23", each.is_spike, f"the spike at step {each.step} was not seen")
 
 
 def endings(of, saved, events, verdict):

@@ -22,7 +22,6 @@ from .launch import DONE, PAUSED, REFUSED, Launch
 from .recipe import SPIKE
 
 HERE = Path(__file__).parent
-FEWEST_PARTS_TO_CARRY = 3
 STEPS_BETWEEN_BURSTS = 5
 STEPS_AFTER_A_SPIKE = 5
 """However slow the machine is, a run lasts until a spike could have come back."""
@@ -126,9 +125,8 @@ class Nemesis:
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
         parts = pick(self.case.micro_batches)
-        carry = self.case.carry and parts > 1 and not self.case.gan
-        parts = max(parts, FEWEST_PARTS_TO_CARRY) if carry else parts
-        return end | {"micro_batches": parts, "carry": carry}
+        two_rounds = self.case.two_rounds and parts > 1
+        return end | {"micro_batches": parts, "two_rounds": two_rounds}
 
     def relaunch(self):
         if self.launch:

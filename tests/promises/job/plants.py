@@ -139,8 +139,7 @@ PLANTS = {
     },
     "loads_another_shard": {f"{JOB}.replica.state.ShardedState.prepare": load_another_shard},
     "keeps_a_spike": {"ringsum.torch.exchange.join": lambda f, *a, tuning, **k: f(*a, **k)},
-    "carries_it_whole": {f"{JOB}.carry.Carried.subtract": lambda f, s, _: f(s, {})},
-    "sees_no_spike": {f"{JOB}.carry.Survey.size": lambda *_: None},
+    "drops_a_half": {f"{JOB}.halves.Halves.join": lambda f, s: s.clear()},
     "counts_the_undrawn": {f"{JOB}.ledger.Ledger._most": lambda f, s: f(s) * 0 + s._draws},
     "loses_residuals": {
         f"{JOB}.training.Training._update": lose_residuals,

@@ -4,7 +4,6 @@ A sum's rounding depends on its order. So each sum that the workers got is first
 replay's own, and then used in its place. All else must be the same to the bit.
 """
 
-from collections import Counter
 from copy import deepcopy
 from types import SimpleNamespace
 
@@ -33,8 +32,6 @@ class Replay:
         self.case, self.hold, self.recipe = case, verdict.hold, Recipe(case)
         self.seed = lambda *key: seed_everything(case.seed, *key)
         self.recipe.job, self.step, self.turn = self, 0, 0
-        self.earlier = None
-        """The recipe and the step on which a carried batch was computed."""
 
     def fork(self):
         return deepcopy(self, {id(self.hold): self.hold})
@@ -71,38 +68,24 @@ class Replay:
         buffers, parameters = dict(recipe.model.named_buffers()), recipe.parameters(got.turn)
         before = {name: each.clone() for name, each in buffers.items()}
         gradients, moved, losses, weight = {}, {name: [] for name in buffers}, [], 0
-        earlier, step, fresh = self.earlier, self.step, 0
-        votes, lasts = Counter(), [each[-1] for each in got.members.values() if each]
         for batch, items in got.batches:
-            own, self.step = earlier if list(batch) in got.carried else (recipe, step)
-            own_buffers = dict(own.model.named_buffers())
-            first = {name: each.clone() for name, each in own_buffers.items()}
             self.seed("train", *batch)
-            loss, frames = own.loss(got.turn, items)
+            loss, frames = recipe.loss(got.turn, items)
             loss.backward()
             losses.append(loss.detach())
-            weight, fresh = weight + frames, fresh + frames * (own is recipe)
-            for name, each in own.parameters(got.turn).items():
+            weight += frames
+            for name, each in parameters.items():
                 if each.grad is not None:
                     gradients.setdefault(name, []).append(each.grad)
-                if own is not recipe and name in self.means:
-                    gradients.setdefault(name, []).append(-frames * self.means[name])
-                if own is recipe and list(batch) not in lasts:
-                    votes[name] += -2 if each.grad is None else 1
-            own.model.zero_grad()
-            for name, each in own_buffers.items():
-                moved[name].append((each.double() - first[name] + before[name]) / len(got.batches))
-                each.copy_(first[name])
-        self.step = step
-        if self.case.carry:
-            self.earlier = deepcopy(recipe, {id(self): self}), step
+            recipe.model.zero_grad()
+            for name, each in buffers.items():
+                moved[name].append(each.double() / len(got.batches))
+                each.copy_(before[name])
 
         is_right = got.weight == weight and is_sum(got.loss * weight, losses)
         self.hold("J3", is_right, f"another loss or weight in {self.where}")
         self.sums, given = unpack(got.sums), unpack(got.gradients)
-        self.means = {k: v.clone() for k, v in given.items() if votes[k] >= 0 and not got.is_spike}
-        divisors = {name: fresh if name in self.means else weight for name in given}
-        self.compare_gradients(given, gradients, divisors)
+        self.compare_gradients(given, gradients, weight)
         for name, terms in self.added.items():
             self.hold("J4", is_sum(self.sums[name], terms), f"job.sums[{name}] in {self.where}")
         for name, each in unpack(got.buffers).items():
@@ -120,17 +103,16 @@ class Replay:
         self.turn = (got.turn + 1) % len(recipe.optimizers)
         self.step += self.turn == 0
 
-    def compare_gradients(self, given, gradients, divisors):
+    def compare_gradients(self, given, gradients, weight):
         if "bits" in self.case.settings:
             is_right = given.keys() == gradients.keys() and all(
-                is_sum(given[name].double() * divisors[name], terms)
-                for name, terms in gradients.items()
+                is_sum(given[name].double() * weight, terms) for name, terms in gradients.items()
             )
             self.hold("J3", is_right, f"another gradient in {self.where}")
             return
         self.hold("J3", given.keys() >= gradients.keys(), f"a gradient is None in {self.where}")
         for name, each in given.items():
-            terms = torch.stack([-each.double() * divisors[name], *gradients.get(name, [])])
+            terms = torch.stack([-each.double() * weight, *gradients.get(name, [])])
             self.result.owed[name] = terms.sum(0)
             self.result.size = max(self.result.size, terms.abs().sum(0).max().item())
 

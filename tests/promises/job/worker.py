@@ -124,7 +124,9 @@ def note(what, own=None, **got):
 def residual():
     """What this worker has yet to deliver, unless its ring is past the step that it applies."""
     if me.ring and "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
-        residuals = {key.partition(":")[2]: each for key, each in me.ring.residuals().items()}
+        residuals = {}
+        for key, each in me.ring.residuals().items():  # Under `two_rounds` a name comes twice.
+            residuals[name] = residuals.get(name := key.partition(":")[2], 0) + each
         own = pack({name: residuals[name] for name, _ in recipe.model.named_parameters()})
         last = max((each.step for each in me.ring.write_offs), default=-1)
         if not me.ring.behind:
@@ -144,8 +146,6 @@ def update(turn):
         (residual() or {}) | circumstances(),
         turn=turn,
         members={name: [*map(list, batches)] for name, batches in job.members.items()},
-        carried=[*map(list, job.carried)],
-        is_spike=job.is_spike,
         gradients=pack({name: each.grad for name, each in recipe.parameters(turn).items()}),
         buffers=pack(dict(recipe.model.named_buffers())),
         sums=pack(job.sums),

@@ -47,14 +47,16 @@ class Run:
     """Ten "flushes", or ten "resumes"."""
     lead: str = ""
     """Either "filter" or "second moment": see `leads`."""
+    carried: float = 0.0
+    """The share of each batch that counts in the next step, as under the former `carry`."""
     late_share: float = 0.0
     """The share of each batch that travels at 1 bit, as under `Job`'s `two_rounds`."""
 
     def in_float32(self) -> "Run":
         """An exact sum does not depend on the number of workers, so this takes the cheapest."""
         workers = 8 if self.network == "conformer" else self.batch // model.SHARD
-        plain = replace(self, settings={}, late={}, interrupted_by="", lead="", late_share=0.0)
-        return replace(plain, method="float32", workers=workers)
+        plain = replace(self, settings={}, late={}, interrupted_by="", lead="", carried=0.0)
+        return replace(plain, method="float32", workers=workers, late_share=0.0)
 
 
 @dataclass(frozen=True)
@@ -132,7 +134,8 @@ def _trainer(
             if run.interrupted_by:
                 summer = Interrupted(summer, run.interrupted_by, run.steps)
     late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
-    trainer = DataParallel(network, shapes, values, run.optimizer, summer, pool, late, run.late_share)
+    shares = run.carried, run.late_share
+    trainer = DataParallel(network, shapes, values, run.optimizer, summer, pool, late, *shares)
     match run.lead:
         case "filter":
             trainer.summer = leads.Filtered(summer)

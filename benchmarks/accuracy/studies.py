@@ -39,7 +39,7 @@ class Row:
     @property
     def is_gated(self) -> bool:
         """Whether it runs ringsum as `DataParallel` would set it up."""
-        has_defaults = self.run.settings == _defaults(self.run.optimizer)
+        has_defaults = self.run.settings == _defaults(self.run.optimizer) and not self.run.carried
         return (
             self.run.method == "ringsum" and has_defaults and self.run.rate == self.reference.rate
         )
@@ -207,6 +207,14 @@ STUDIES = {
                 rows(WIDE[:2], 6, f"4x the width, ten {by}", interrupted_by=by, workers=32)
                 for by in INTERRUPTIONS
             ),
+        ),
+        gate_percent=0.3,
+    ),
+    "carry": Study(
+        "The last micro-batch counts in the next step, as it could in release 366eaa30",
+        by_name(
+            *(rows(SMALL[:2], 10, f"of {n}", workers=8, carried=1 / n) for n in (8, 4)),
+            rows(SMALL[:2], 10, "none", workers=8),
         ),
         gate_percent=0.3,
     ),

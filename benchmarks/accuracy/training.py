@@ -64,18 +64,22 @@ class DataParallel:
         summer: Summer,
         pool: Executor,
         late: LateWorkers | None,
+        carried: float = 0.0,
         late_share: float = 0.0,
     ) -> None:
         """With a `late_share`, the summer has each tensor twice."""
         self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
         self.network = network
         self.weights = model.views(values, shapes)
+        self._carried, self._differences = carried, np.zeros(summer.gradients.shape, np.float32)
         self._late_share = late_share
         self.optimizers = optimizers.for_tensors(optimizer, self.weights)
 
     def step(self, batch: Batch, rate: float) -> None:
         rows = self.summer.gradients
-        if self._late_share:
+        if self._carried:
+            total = self._sum_and_carry(batch, rows)
+        elif self._late_share:
             total = self._sum_in_two_parts(batch, rows)
         else:
             self._compute(batch, rows)
@@ -102,6 +106,15 @@ class DataParallel:
             np.multiply(means, len(inputs) / len(batch[0]), out=part)
         return self.summer.sum().reshape(2, -1).sum(0) / len(rows)
 
+    def _sum_and_carry(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
+        """As a `Job` with `carry=True` did."""
+        last = round(self._carried * len(batch[0]))
+        self._compute((batch[0][last:], batch[1][last:]), rows, 8)
+        rows += self._carried / (1 - self._carried) * self._differences
+        mean = self.summer.sum() / len(rows)
+        self._compute((batch[0][:last], batch[1][:last]), self._differences, 2)
+        self._differences -= mean
+        return mean
 
 
 def train(

@@ -53,7 +53,7 @@ class Row:
 
 
 ONE_PASS = Row(0.96, workers=256, values=2_400_000)
-FOUR_PASSES = Row(0.86, workers=64, values=9_600_000, micro_batches=4)
+FOUR_PASSES = Row(0.86, workers=64, values=4_800_000, micro_batches=4)
 
 ROWS = {
     "one-pass": ONE_PASS,

@@ -86,3 +86,17 @@ def test_a_measured_slowness_scales_every_cost_of_the_cpu() -> None:
     measured = json.loads(subprocess.check_output([*command, "--measure"]))
     assert measured["slowness"] != usual["slowness"] == 1
     assert measured["core_seconds"] == pytest.approx(usual["core_seconds"] * measured["slowness"])
+
+
+@pytest.mark.parametrize(
+    ("options", "verdict"),
+    [
+        ("--micro-batches 4 --slowness 0.01", "pays, by"),
+        ("--micro-batches 2 --slowness 0.01", "does not pay"),
+        ("--micro-batches 4 --cores 2", "does not pay"),
+    ],
+)
+def test_two_rounds_pay_only_with_many_micro_batches_and_cores_to_spare(options, verdict) -> None:
+    words = f"plan -n 256 --values 1.2e9 --rate 10gbit --backward 1 {options}".split()
+    said = subprocess.check_output([sys.executable, "-m", "ringsum", *words], text=True)
+    assert f"two_rounds=True {verdict}" in said

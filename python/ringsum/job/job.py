@@ -218,7 +218,7 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
-        # With four micro-batches it raised goodput from 8x% to 9x%. Off since it sends 1.6 times
+        # With four micro-batches it raised goodput from 86% to 95%. Off since it sends 1.6 times
         # the bytes, and holds a second gradient and residual. Turn it on when `ringsum plan` says
         # that it pays. See journal/two-parts-in-one-round.md.
         two_rounds: bool = False,

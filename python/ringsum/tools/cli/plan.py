@@ -1,15 +1,18 @@
 """`ringsum plan`: what to expect from a fleet, before running on it."""
 
 import json
+import math
+from dataclasses import replace
 from typing import Annotated
 
 import typer
 
 from ringsum.tools import sizing
 from ringsum.tools.cli import options
-from ringsum.tools.forecast import FleetSpec, forecast
+from ringsum.tools.forecast import FleetSpec, Forecast, forecast
 
 _CORES_PER_PROCESS = 4
+_WORTHWHILE_GAIN = 0.03
 
 
 def plan(
@@ -120,6 +123,8 @@ def plan(
         f"{memory.usual / 1e9:.3g} GB beside its gradient",
         "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
+    if micro_batches > 1 and backward and not numpy and 1 < bits <= 8:
+        lines["two rounds"] = _of_two_rounds(fleet, step, backward, micro_batches)
     if processes:
         gb = {name: f"{size / 1e9:.3g} GB" for name, size in replica.items()}
         lines["each server"] = (
@@ -145,3 +150,15 @@ def _of_a_replica(fleet: FleetSpec, memory: sizing.Memory, state: float | None) 
         "download_bytes": 4 * fleet.values / (fleet.processes or 1),
         "upload_bytes": 4 * fleet.held_values,
     }
+
+
+def _of_two_rounds(fleet: FleetSpec, plain: Forecast, backward: float, batches: int) -> str:
+    """A forward pass is taken to last half as long as a backward pass."""
+    late = forecast(replace(fleet, bits=fleet.bits - 1, narrow_first_hops=False))
+    compute, last_backward = 1.5 * backward, backward / batches
+    second_half = compute * math.ceil(batches / 2) / batches
+    exposed = max(late.exposed(last_backward), plain.seconds + late.seconds - second_half)
+    gain = (compute + plain.exposed(last_backward)) / (compute + exposed) - 1
+    verdict = f"pays, by {gain:.0%}" if gain >= _WORTHWHILE_GAIN else "does not pay"
+    more = 1 + late.cost.mean_bytes / plain.cost.mean_bytes
+    return f"two_rounds=True {verdict}: it exposes {exposed:.3g} s, for {more:.2g} times the bytes"

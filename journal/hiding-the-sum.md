@@ -1,5 +1,7 @@
 # Hiding the sum behind micro-batches
 
+`carry` has since been replaced by [two parts in one round](two-parts-in-one-round.md).
+
 The reference job computes for 1.5 s, and its sum needs 0.48 s of the wire. With four micro-batches only the last backward pass, of 0.25 s, hides any of that, so 0.23 s is exposed
 even at the wire's speed. The aim was a fifth of the exposed time, at equal accuracy. **One design reached the time, the other the accuracy, and neither both.**
 

@@ -124,13 +124,14 @@ def note(what, own=None, **got):
 def residual():
     """What this worker has yet to deliver, unless its ring is past the step that it applies."""
     if me.ring and "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
-        residuals = {}
-        for key, each in me.ring.residuals().items():  # Under `two_rounds` a name comes twice.
-            residuals[name] = residuals.get(name := key.partition(":")[2], 0) + each
-        own = pack({name: residuals[name] for name, _ in recipe.model.named_parameters()})
+        residuals = me.ring.residuals().items()  # Under `two_rounds` a name comes twice.
+        own = {
+            name: sum(each for key, each in residuals if key.partition(":")[2] == name)
+            for name, _ in recipe.model.named_parameters()
+        }
         last = max((each.step for each in me.ring.write_offs), default=-1)
         if not me.ring.behind:
-            return dict(residual=own, written_off=last, round=me.ring.next_step - 1)
+            return dict(residual=pack(own), written_off=last, round=me.ring.next_step - 1)
 
 
 def circumstances():

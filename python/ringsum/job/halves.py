@@ -14,6 +14,7 @@ from torch import Tensor, nn
 from ringsum.core.settings import resolve_width
 from ringsum.torch import private
 from ringsum.torch.exchange import LATE, LATE_MARK
+from ringsum.torch.sparse import tables_of
 from ringsum.torch.widths import widths_of
 
 
@@ -29,7 +30,7 @@ class Halves:
         self, model: nn.Module, parameters: Mapping[str, nn.Parameter], settings: Mapping[str, Any]
     ) -> tuple[dict[str, nn.Parameter], dict[str, Any]]:
         """Returns the parameters and settings for the ring. What travels whole does so once."""
-        tables = {each.weight for each in model.modules() if getattr(each, "sparse", None) is True}
+        tables = tables_of(model, {parameter: name for name, parameter in parameters.items()})
         widths = widths_of(parameters, settings, resolve_width(settings)[0])
         summed, twins, bits = {}, {}, dict(settings.get("tensor_bits") or {})
         for name, parameter in parameters.items():

@@ -14,6 +14,7 @@ _Integers = NDArray[np.int64]
 
 VERSION: str
 NOTES_BYTES: int
+ROWS_EXPANSION: int
 SHORTEST_SECRET: int
 
 def own_secret() -> str: ...
@@ -160,6 +161,7 @@ class RawStep:
     flushed: bool
     is_owed: bool
     absent: list[int]
+    rows: list[tuple[int, Any, Any]]
     attempts: int
     measures: list[list[float]]
     totals: list[float]

@@ -47,7 +47,8 @@ mod timeline;
 mod watchdog;
 
 pub use backend::{
-    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
+    Destination, Gradient, Outputs, Piece, ROWS_EXPANSION, Readable, RowSum, Rows, Shares,
+    StepResult, UploadQueue, Writable, serve,
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};
@@ -66,4 +67,4 @@ pub use watchdog::exit_if_lost;
 /// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+5");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+6");

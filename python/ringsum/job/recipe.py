@@ -54,7 +54,7 @@ class Recipe:
     micro_batches: int
     batches_per_step: int | Callable[[int], int] | None
     step_seconds: float | None
-    carry: bool
+    two_rounds: bool
     save_every: int | None
     exact_saves: bool
     loss_scale: float | None

@@ -14,9 +14,12 @@ from framework_trials import COMMON, FRAMEWORKS, HERE, SECRET, Outcome, run, scr
 KILLED = {"TRIAL": json.dumps({"fault": [0, "pass", 23]})}
 
 
-def assert_ends_as_ddp(framework, folder):
+def under_ddp(framework, folder):
+    return run(framework, folder / "stock", stock=True, fault=[0, "pass", 23], restarts=1)
+
+
+def assert_ends_as(stock, folder):
     ours = Outcome(folder, [[-9], [0]])
-    stock = run(framework, folder / "stock", stock=True, fault=[0, "pass", 23], restarts=1)
     assert ours.recorded("samples") == stock.succeeded().recorded("samples")
     torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
 
@@ -25,10 +28,13 @@ def test_ringsum_run_starts_trainer_again_whole(tmp_path):
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", "3", "--restarts", "1"]
     command = [*launcher, "--", sys.executable, script("transformers")]
     subprocess.run(command, cwd=tmp_path, env=os.environ | COMMON | KILLED, check=True)
-    assert_ends_as_ddp("transformers", tmp_path)
+    assert_ends_as(under_ddp("transformers", tmp_path), tmp_path)
 
 
-def test_torchrun_starts_accelerate_again_whole(own_loopback, tmp_path):
+def test_torchrun_starts_accelerate_again_whole(request, tmp_path):
+    # The warm launcher outlives this test, so it must not be used from inside the namespace.
+    stock = under_ddp("accelerate", tmp_path)
+    request.getfixturevalue("own_loopback")
     launcher = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3"]
     launcher += ["--max-restarts=1", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
     with ringsum.Coordinator("127.0.0.1:0", secret=SECRET) as store:
@@ -36,7 +42,7 @@ def test_torchrun_starts_accelerate_again_whole(own_loopback, tmp_path):
         env |= {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
         command = [*launcher, "--local-addr=127.0.0.1", script("accelerate")]
         subprocess.run(command, cwd=tmp_path, env=os.environ | COMMON | KILLED | env, check=True)
-    assert_ends_as_ddp("accelerate", tmp_path)
+    assert_ends_as(stock, tmp_path)
 
 
 @pytest.mark.parametrize("framework", ["transformers", "lightning"])

@@ -52,7 +52,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         coordinator: coordinator_url(),
         job: job.into(),
         secret: SECRET.clone(),
-        quorum: Quorum { workers: 1, min_workers: 1 },
+        quorum: Quorum::at_least(1, 1),
         name: "w".into(),
         start: 0,
         rejoins: true,

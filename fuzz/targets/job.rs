@@ -57,7 +57,7 @@ fn worker(job: &str, rank: usize, large: bool, proxy: &Proxy, state_dir: &Path) 
         tensors: vec![TensorSpec::new("weight", shape)],
         // Rounding would take most of the time, and the codec has a target of its own.
         codec: Settings::new(32).unwrap(),
-        quorum: Quorum { workers: 2, min_workers: 1 },
+        quorum: Quorum::at_least(2, 1),
         listen: Some(proxy.target),
         advertise: Some(proxy.address),
         shares_model: true,

@@ -32,7 +32,7 @@ fn first_member(number: u64) -> Founder {
 fuzz_target!(|bytes: &[u8]| {
     let Some((rank, mut bytes)) = bytes.split_first() else { return };
     let first_members = [0, 1, 2].map(first_member);
-    let view = bootstrap(&first_members, Quorum { workers: 3, min_workers: 2 }, 0);
+    let view = bootstrap(&first_members, Quorum::at_least(3, 2), 0);
     let timing = Timing {
         heartbeat_timeout: Duration::from_secs(1),
         step_timeout: Duration::from_secs(9),

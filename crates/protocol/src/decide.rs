@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::blocked::Blocked;
 use crate::consensus::Inherited;
 use crate::handover::Parts;
+use crate::quorum::Quorum;
 use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
-    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId,
-    Split, View, WriteOff, fingerprint,
+    Absentee, Incarnation, Launch, Member, Peer, Position, Reason, ResidualVersion, RingId, Split,
+    View, WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -70,6 +71,11 @@ pub enum Proposal {
         worker: String,
         ring: u32,
     },
+    /// The operator's word, as the store had it beside this ring's view.
+    Gone {
+        workers: BTreeSet<Incarnation>,
+        ring: RingId,
+    },
     /// This member's link is no longer slow.
     Recovered {
         of: Incarnation,
@@ -103,7 +109,7 @@ pub struct Decision<'a> {
 
 impl Decision<'_> {
     pub fn next_view(&self) -> Result<View, Blocked> {
-        let (view, quorum) = (self.view, self.view.quorum);
+        let view = self.view;
         let (end, present) = (self.fate(), self.reports.reporters());
         let candidates = self.candidates(&present);
         let size = |evicted: &BTreeMap<usize, Reason>| {
@@ -115,6 +121,9 @@ impl Decision<'_> {
         for rank in present.iter().filter(|&rank| self.is_slow(rank)) {
             evicted.entry(rank).or_insert(Reason::Slow);
         }
+        // Leavers back this view, and so count towards its quorum. The ring then needs them no more.
+        let quorum = self.quorum_without(&evicted, |_| false);
+        let after_leaves = self.quorum_without(&evicted, Reason::has_left);
         let caught_up = self.reports.reporters_where(|r| r.position.round >= view.start.round);
         let keeps_caught_up = |evicted: &BTreeMap<usize, Reason>| {
             caught_up.iter().any(|rank| !evicted.contains_key(&rank))
@@ -131,10 +140,8 @@ impl Decision<'_> {
             _ => Split::Yes,
         };
         // These must be told that they are out, even if that leaves the ring short.
-        let must_go = |reason| {
-            matches!(reason, Reason::Left | Reason::MissedRollback)
-                || (reason == Reason::Diverged && is_split_again)
-        };
+        let must_go =
+            |reason: Reason| reason.has_left() || (reason == Reason::Diverged && is_split_again);
         // In lockstep any other doubt keeps the ring stopped, until it passes or becomes a loss.
         if view.is_lockstep && evicted.values().any(|&reason| reason != Reason::Diverged) {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
@@ -147,7 +154,7 @@ impl Decision<'_> {
         for doubt in
             last_resorts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Partitioned))
         {
-            if (size(&evicted) < quorum.min_workers && !must_go(doubt))
+            if (size(&evicted) < after_leaves.min_workers && !must_go(doubt))
                 || !keeps_caught_up(&evicted)
             {
                 evicted.retain(|_, reason| *reason != doubt);
@@ -161,23 +168,36 @@ impl Decision<'_> {
         if !keeps_caught_up(&evicted) {
             return Err(Blocked::NobodyCaughtUp);
         }
-        // One side of a tie must not step alone, nor have the round commit on its own word.
-        let is_alone = size(&evicted) == 1 && quorum.min_workers == 1;
-        if split == Split::Tied && (is_alone || (!is_tie && end.round > view.start.round)) {
-            split = Split::Deadlocked;
-        }
+        let leavers = evicted.iter().filter(|&(&rank, reason)| {
+            reason.has_left() && !self.is_said_gone(self.incarnation(rank))
+        });
+        let is_backed = size(&evicted) + leavers.count() >= quorum.min_workers;
 
         let mut next = self.successor(end, &evicted);
-        (next.restored, next.split) = (self.memory != StoreState::Current, split);
         for candidate in candidates {
             next.admit(candidate);
         }
-        next.write_off_where(|absentee| {
+        let is_given_up = |absentee: &Absentee| {
             let of = absentee.worker.incarnation;
+            self.proposals.contains(&Proposal::WriteOff { of })
+                || self.proposals.contains(&Proposal::GaveUp { of })
+        };
+        let holders = next.absent.iter().filter(|it| it.reason.keeps_its_place());
+        let (given_up, awaited): (Vec<_>, Vec<_>) = holders.partition(|it| is_given_up(it));
+        let smaller = after_leaves.without(given_up.len(), next.members.len() + awaited.len());
+        if is_backed {
+            next.quorum = smaller.of_ring(next.members.len());
+        }
+        // One side of a tie must not step alone, nor have the round commit on its own word.
+        let is_alone = next.members.len() == 1 && !next.is_short();
+        if split == Split::Tied && (is_alone || (!is_tie && end.round > view.start.round)) {
+            split = Split::Deadlocked;
+        }
+        (next.restored, next.split) = (self.memory != StoreState::Current, split);
+        next.write_off_where(|absentee| {
             absentee.reason == Reason::Closed
                 || (absentee.reason == Reason::Left && absentee.is_clear(end.epoch))
-                || self.proposals.contains(&Proposal::WriteOff { of })
-                || self.proposals.contains(&Proposal::GaveUp { of })
+                || is_given_up(absentee)
         });
         for proposal in self.proposals {
             if let Proposal::Damaged { worker, step, .. } = proposal {
@@ -187,6 +207,34 @@ impl Decision<'_> {
             }
         }
         Ok(next.put_in_order())
+    }
+
+    /// The quorum without the workers that are said to be gone, and those that go for such a reason.
+    fn quorum_without(
+        &self,
+        evicted: &BTreeMap<usize, Reason>,
+        departs: impl Fn(Reason) -> bool,
+    ) -> Quorum {
+        let awaited = self.view.absent.iter().filter(|it| it.reason.keeps_its_place());
+        let places = self.view.members.len() + awaited.clone().count();
+        let evicted = evicted.iter().map(|(&rank, &reason)| (self.incarnation(rank), reason));
+        let out = evicted.chain(awaited.map(|it| (it.worker.incarnation, it.reason)));
+        let departures =
+            out.filter(|&(it, reason)| self.is_said_gone(it) || departs(reason)).count();
+        self.view.quorum.without(departures, places - departures)
+    }
+
+    fn is_said_gone(&self, worker: Incarnation) -> bool {
+        self.proposals.iter().any(|proposal| match proposal {
+            Proposal::Gone { workers, .. } => workers.contains(&worker),
+            _ => false,
+        })
+    }
+
+    /// One that must end, or has left, is still told so, should it be alive after all.
+    fn reason_of(&self, Absentee { worker, reason, .. }: &Absentee) -> Reason {
+        let is_missed = reason.may_return() || *reason == Reason::Died;
+        if is_missed && self.is_said_gone(worker.incarnation) { Reason::Gone } else { *reason }
     }
 
     /// Where the ring ends. A round that any reporter committed stands. Otherwise the attempt in
@@ -272,7 +320,8 @@ impl Decision<'_> {
         let mut evicted = self.reports.excused.clone();
         for rank in (0..self.view.members.len()).filter(|&rank| !self.reports.has_closed(rank)) {
             if self.reports.gone.contains(rank) {
-                evicted.insert(rank, Reason::Died);
+                let is_said = self.is_said_gone(self.incarnation(rank));
+                evicted.insert(rank, if is_said { Reason::Gone } else { Reason::Died });
             } else if !present.contains(rank) {
                 evicted.insert(rank, Reason::Silent);
             }
@@ -381,8 +430,9 @@ impl Decision<'_> {
     fn successor(&self, end: Position, evicted: &BTreeMap<usize, Reason>) -> View {
         let mut next = self.view.emptied(self.nonce, end);
         let handed = self.inherited.before(end.step);
-        for leaver in &mut next.absent {
-            leaver.gone = leaver.gone.with(handed.of(leaver.worker.incarnation));
+        for absentee in &mut next.absent {
+            absentee.gone = absentee.gone.with(handed.of(absentee.worker.incarnation));
+            absentee.reason = self.reason_of(absentee);
         }
         for (rank, member) in self.view.members.iter().enumerate() {
             let (worker, version) = (member.worker.clone(), self.view.version_at(rank, end));
@@ -431,7 +481,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         launch: Launch::default(),
         is_lockstep: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },
-        quorum,
+        quorum: quorum.of_ring(founders.len()),
         start: Position::default(),
         members: Vec::new(),
         absent: Vec::new(),
@@ -440,6 +490,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         restored: false,
         split: Split::No,
         is_put_back: false,
+        said_gone: BTreeSet::new(),
     };
     for Founder { worker, leftover } in founders {
         view.admit(&Candidate::new(worker.clone(), Vec::new()));
@@ -455,14 +506,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
 impl View {
     fn emptied(&self, nonce: u32, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce };
-        Self {
-            ring,
-            start,
-            members: Vec::new(),
-            restored: false,
-            is_put_back: false,
-            ..self.clone()
-        }
+        Self { ring, start, members: Vec::new(), restored: false, ..self.unmarked() }
     }
 
     fn admit(&mut self, candidate: &Candidate) {

@@ -44,6 +44,7 @@ pub mod encoding;
 mod error;
 mod frame;
 pub mod gather;
+mod gone;
 mod gossip;
 mod handover;
 mod history;
@@ -57,6 +58,7 @@ mod notes;
 mod numbering;
 mod outlier;
 mod owed;
+mod quorum;
 mod refusal;
 pub mod rendezvous;
 mod reports;
@@ -89,6 +91,7 @@ pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
 pub use error::{CallerError, Error};
 pub use frame::{Frame, LABEL_BYTES, Label, Pool};
+pub use gone::{Unsaid, say_gone};
 pub use handover::{Heir, Parts, Portion, Portions};
 pub use history::shard::{Round, Shard, WireShard};
 pub use history::{History, Retention, Sharding};
@@ -99,6 +102,7 @@ pub use notes::{NOTES_BYTES, Notes};
 pub use numbering::{Numbering, Purpose};
 pub use outlier::Gradients;
 pub use owed::Owed;
+pub use quorum::Quorum;
 pub use refusal::{Grounds, Refusal};
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};
@@ -107,8 +111,8 @@ pub use skipping::{Role, StragglerWait};
 pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};
 pub use view::{
-    Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Quorum, Reason,
-    ResidualVersion, ResultDigest, RingId, Split, View, WriteOff,
+    Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Reason, ResidualVersion,
+    ResultDigest, RingId, Split, View, WriteOff,
 };
 pub use work::{TimeSplit, Told};
 pub use worker::{

@@ -1,5 +1,6 @@
 //! The view: the one value in the store that says who is in the ring and what has counted.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::handover::Parts;
+use crate::quorum::Quorum;
 
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -195,6 +197,8 @@ pub enum Reason {
     /// In lockstep: its caller has not come to a collective in time, or has gone on to a step.
     Late,
     Passed,
+    /// The operator has said that it is dead.
+    Gone,
 }
 
 impl Reason {
@@ -203,6 +207,7 @@ impl Reason {
         !matches!(
             self,
             Self::Died
+                | Self::Gone
                 | Self::Diverged
                 | Self::NonFinite
                 | Self::Closed
@@ -210,12 +215,22 @@ impl Reason {
                 | Self::MissedRollback
         )
     }
+
+    pub(crate) fn has_left(self) -> bool {
+        matches!(self, Self::Left | Self::MissedRollback)
+    }
+
+    /// Whether the job's size still counts such a worker, since it or its restart is expected back.
+    pub fn keeps_its_place(self) -> bool {
+        !self.has_left() && self != Self::Gone
+    }
 }
 
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Died => "its process is gone",
+            Self::Gone => "the operator has said that it is gone",
             Self::Silent => "it went silent",
             Self::Partitioned => "some members cannot reach it",
             Self::Idle => {
@@ -272,12 +287,6 @@ pub struct WriteOff {
 impl WriteOff {
     /// Stands for the worker, when all residuals are lost to a checkpoint.
     pub const EVERYONE: &str = "*";
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quorum {
-    pub workers: usize,
-    pub min_workers: usize,
 }
 
 /// Which start of which launch a worker belongs to.
@@ -340,6 +349,8 @@ pub struct View {
     pub split: Split,
     /// One of its own members has put it back in the store, and so it has taken effect.
     pub is_put_back: bool,
+    /// Only the store's copy has any: see [`say_gone`](crate::say_gone).
+    pub said_gone: BTreeSet<Incarnation>,
 }
 
 impl View {
@@ -350,6 +361,17 @@ impl View {
     /// Whether it has too few members to step. Its ring stops at once, and commits nothing.
     pub fn is_short(&self) -> bool {
         self.members.len() < self.quorum.min_workers
+    }
+
+    /// Without the marks that only the store's copy has.
+    pub(crate) fn unmarked(&self) -> Self {
+        Self { is_put_back: false, said_gone: BTreeSet::new(), ..self.clone() }
+    }
+
+    /// The members, and then the absent.
+    pub fn workers(&self) -> impl Iterator<Item = &Peer> {
+        let absent = self.absent.iter().map(|absentee| &absentee.worker);
+        self.members.iter().map(|member| &member.worker).chain(absent)
     }
 
     pub fn absentee(&self, name: &str) -> Option<&Absentee> {

@@ -470,9 +470,9 @@ mod tests {
     use super::*;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
+    use crate::quorum::Quorum;
     use crate::reports::{Progress, Report};
     use crate::suspicions::Suspicion;
-    use crate::view::Quorum;
 
     /// By one member of a blocked ring of 256.
     fn reads_in_a_minute(me: usize) -> usize {
@@ -501,7 +501,7 @@ mod tests {
 
     fn ring_of(workers: usize) -> View {
         let founder = |id| candidate(&format!("w{id:03}"), id as u64, &[]).worker.into();
-        let quorum = Quorum { workers, min_workers: workers / 2 + 1 };
+        let quorum = Quorum::at_least(workers, workers / 2 + 1);
         bootstrap(&Vec::from_iter((0..workers).map(founder)), quorum, 0)
     }
 

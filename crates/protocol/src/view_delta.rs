@@ -98,14 +98,15 @@ mod tests {
     use super::*;
     use crate::decide::tests::candidate;
     use crate::decide::{Decision, Proposal, StoreState, bootstrap};
+    use crate::quorum::Quorum;
     use crate::reports::{Progress, Report, Reports};
-    use crate::view::{Quorum, ResultDigest};
+    use crate::view::ResultDigest;
 
     /// After a step, one member dies and another worker is admitted.
     fn two_views(workers: usize) -> (View, View) {
         let founder = |id| candidate(&format!("w{id}"), id as u64, &[]).worker.into();
         let founders = Vec::from_iter((0..workers).map(founder));
-        let old = bootstrap(&founders, Quorum { workers, min_workers: 1 }, 0);
+        let old = bootstrap(&founders, Quorum::at_least(workers, 1), 0);
         let position = old.start.after(old.ring, ResultDigest::default());
         let mut reports = Reports::default();
         let survivors = (0..workers).filter(|&rank| rank != 7).collect();

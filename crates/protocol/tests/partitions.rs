@@ -47,7 +47,7 @@ impl Ring {
             }
             .into()
         }));
-        let quorum = Quorum { workers: MEMBERS, min_workers: MEMBERS / 2 + 1 };
+        let quorum = Quorum::at_least(MEMBERS, MEMBERS / 2 + 1);
         let view = Arc::new(bootstrap(&founders, quorum, 0));
         let straggler_wait = StragglerWait::Auto;
         let timing =

@@ -42,7 +42,7 @@ impl Ring {
             }
             .into()
         }));
-        let quorum = Quorum { workers: members, min_workers: members - spare };
+        let quorum = Quorum::at_least(members, members - spare);
         let view = Arc::new(bootstrap(&founders, quorum, 0));
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(3),

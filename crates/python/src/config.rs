@@ -30,7 +30,7 @@ pub struct Settings {
     bits: u8,
     narrow_first_hops: bool,
     schedule: String,
-    min_workers: usize,
+    min_workers: Option<usize>,
     heartbeat_timeout: f64,
     step_timeout: f64,
     /// `None` for `auto`.
@@ -98,7 +98,10 @@ impl Config {
             coordinator: settings.coordinator,
             job: settings.job,
             secret: secret(py, settings.secret.as_deref())?,
-            quorum: Quorum { workers: settings.workers, min_workers: settings.min_workers },
+            quorum: match settings.min_workers {
+                Some(min_workers) => Quorum::at_least(settings.workers, min_workers),
+                None => Quorum::majority_of(settings.workers),
+            },
             lockstep: settings.lockstep.then_some(lockstep),
             launch: Launch { id, generation, restarts },
             name: settings.name,

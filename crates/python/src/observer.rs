@@ -1,7 +1,6 @@
 //! Looking at a job from outside.
 
 use std::pin::pin;
-use std::time::Instant;
 
 use pyo3::exceptions::{PyConnectionError, PyPermissionError};
 use pyo3::prelude::*;
@@ -63,16 +62,22 @@ impl Observer {
         limit: f64,
         patience: f64,
     ) -> PyResult<Option<(bool, String)>> {
-        let deadline = Instant::now() + seconds(limit)?;
-        let mut ordering = pin!(self.observer.order(Order { id, what }, seconds(patience)?));
-        while Instant::now() < deadline {
-            let a_while = async { timeout(Call::POLL_EVERY, &mut ordering).await };
-            if let Ok(answer) = py.detach(|| self.runtime.block_on(a_while)) {
-                return Ok(answer.map(|it| (it.is_ok(), it.unwrap_or_else(|why| why))));
-            }
-            py.check_signals()?;
-        }
-        Ok(None)
+        let ordering = self.observer.order(Order { id, what }, seconds(patience)?);
+        let limit = seconds(limit)?;
+        let answer = self.wait(py, async { timeout(limit, ordering).await })?;
+        Ok(answer.ok().flatten().map(in_words))
+    }
+
+    /// Whether the job goes on without these workers and hosts, and what to tell the operator.
+    fn say_gone(
+        &self,
+        py: Python<'_>,
+        workers: Vec<String>,
+        hosts: Vec<String>,
+        limit: f64,
+    ) -> PyResult<(bool, String)> {
+        let answer = self.wait(py, self.observer.say_gone(&workers, &hosts, seconds(limit)?))?;
+        answer.map(in_words).map_err(to_python)
     }
 
     fn store_warning(&self) -> Option<(String, &'static str)> {
@@ -82,6 +87,24 @@ impl Observer {
     fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {
         py.detach(|| self.runtime.block_on(self.observer.try_a_write())).map_err(to_python)
     }
+}
+
+impl Observer {
+    /// Lets Python handle its signals meanwhile.
+    fn wait<T: Send>(&self, py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
+        let mut work = pin!(work);
+        loop {
+            let a_while = async { timeout(Call::POLL_EVERY, &mut work).await };
+            if let Ok(result) = py.detach(|| self.runtime.block_on(a_while)) {
+                return Ok(result);
+            }
+            py.check_signals()?;
+        }
+    }
+}
+
+fn in_words(answer: Result<String, String>) -> (bool, String) {
+    (answer.is_ok(), answer.unwrap_or_else(|why| why))
 }
 
 pub fn to_python(error: StoreError) -> PyErr {

@@ -344,6 +344,14 @@ impl Ring {
         py.detach(|| self.ring.members())
     }
 
+    fn min_workers(&self, py: Python<'_>) -> usize {
+        py.detach(|| self.ring.min_workers())
+    }
+
+    fn survivors(&self, py: Python<'_>) -> Option<Vec<String>> {
+        py.detach(|| self.ring.survivors())
+    }
+
     fn members_by_rank(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members_by_rank())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, StragglerWait, rendezvous};
+use ringsum_protocol::{StragglerWait, rendezvous};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -17,7 +17,7 @@ pub struct JobConfig {
     divisor: Option<usize>,
     spare_tensors: usize,
     schedule: Schedule,
-    quorum: Quorum,
+    min_workers: Option<usize>,
     lockstep: bool,
     straggler_wait: StragglerWait,
     shares_model: bool,
@@ -37,7 +37,7 @@ impl JobConfig {
             divisor,
             spare_tensors: config.spare_tensors,
             schedule,
-            quorum,
+            min_workers: quorum.fixed_min(),
             straggler_wait,
             shares_model,
             same_start,
@@ -80,9 +80,8 @@ impl JobConfig {
             ("divisor", format!("{:?}", self.divisor)),
             ("spare_tensors", self.spare_tensors.to_string()),
             ("schedule", self.schedule.to_string()),
-            ("workers", self.quorum.workers.to_string()),
             ("lockstep", self.lockstep.to_string()),
-            ("min_workers", self.quorum.min_workers.to_string()),
+            ("min_workers", self.min_workers.map_or("not given".to_owned(), |it| it.to_string())),
             ("straggler_wait", self.straggler_wait.to_string()),
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),

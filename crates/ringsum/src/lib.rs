@@ -22,6 +22,7 @@ mod desk;
 mod failpoint;
 mod finished;
 mod floats;
+mod gone;
 mod job_config;
 mod log;
 mod memory;

@@ -1,5 +1,5 @@
-//! Looks at a job without joining it. No member keeps it in mind, and it writes nothing to the
-//! store.
+//! Looks at a job without joining it. No member keeps it in mind, and a look writes nothing to
+//! the store.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -12,6 +12,7 @@ use ringsum_store::StoreError;
 use tokio::time::timeout;
 
 use crate::desk::{Answer, Order};
+use crate::gone::Word;
 use crate::net::{DialError, Identity, OBSERVER, Patience};
 use crate::ordering::Ordering;
 use crate::registry::Registry;
@@ -77,6 +78,16 @@ impl Observer {
     /// a round has already carried it.
     pub async fn order(&self, order: Order, patience: Duration) -> Option<Answer> {
         Ordering::new(&self.registry, &self.rpc, order).answer(patience).await
+    }
+
+    /// Says that these workers, and all on these hosts, are dead. Waits up to `limit` for the next ring.
+    pub async fn say_gone(
+        &self,
+        workers: &[String],
+        hosts: &[String],
+        limit: Duration,
+    ) -> Result<Answer, StoreError> {
+        Word { registry: &self.registry, rpc: &self.rpc, workers, hosts }.give(limit).await
     }
 
     /// The last run's generation and size, and the workers whose loss has ended it.

@@ -124,7 +124,8 @@ impl Portable for View {
         let (launch, is_lockstep) = supplement.unwrap_or(((slurm_job, generation, 0), false));
         let members = outline.members.into_iter().map(|(member, ..)| Founder::from(peer(member)));
         let (workers, min_workers) = outline.quorum;
-        let first = bootstrap(&Vec::from_iter(members), Quorum { workers, min_workers }, run);
+        let first =
+            bootstrap(&Vec::from_iter(members), Quorum::at_least(workers, min_workers), run);
         Self { launch: launch_of(launch), is_lockstep, ring: RingId { number, nonce }, ..first }
     }
 
@@ -225,7 +226,7 @@ mod tests {
     }
 
     fn view() -> View {
-        let first = bootstrap(&[worker().into()], Quorum { workers: 3, min_workers: 2 }, 9);
+        let first = bootstrap(&[worker().into()], Quorum::at_least(3, 2), 9);
         let (launch, ring) = (launch_of((4, 6, 8)), RingId { number: 2, nonce: 3 });
         View { launch, ring, is_lockstep: true, restored: true, ..first }
     }

@@ -9,7 +9,9 @@ use std::{fmt, thread};
 use cpu_time::ThreadTime;
 use parking_lot::Mutex;
 
-use crate::scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED};
+use crate::scenario::{
+    FIRST_FLEET_SEED, FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED,
+};
 use crate::trace::Trace;
 use crate::world::World;
 use crate::{Failure, catch, rendezvous, transfer};
@@ -26,7 +28,7 @@ pub struct Family {
 
 impl Family {
     /// Each begins `offset` seeds after its first.
-    pub fn all(schedules: u64, transfers: u64, offset: u64) -> [Self; 8] {
+    pub fn all(schedules: u64, transfers: u64, offset: u64) -> [Self; 9] {
         let family = |name, first_seed: u64, schedules, run: fn(u64) -> bool| Self {
             name,
             first_seed: first_seed + offset,
@@ -42,6 +44,7 @@ impl Family {
             family("rough", FIRST_ROUGH_SEED, schedules, ring),
             family("lockstep", FIRST_LOCKSTEP_SEED, schedules, ring),
             family("sick", FIRST_SICK_SEED, schedules, ring),
+            family("fleet", FIRST_FLEET_SEED, schedules, ring),
             family("transfer", 0, transfers, sound),
             family("transfer --flawed", 0, transfers, flawed),
             family("rendezvous", 0, schedules, |seed| rendezvous::simulate(seed).refusals > 0),

@@ -43,6 +43,14 @@ pub enum Harm {
     Crowd,
     /// A bit of a residual flips, or it has grown so large that the sum overflows.
     Rot,
+    /// Many workers leave for good. Only the schedules of fleets draw this and the next three.
+    Shrink,
+    /// Many hosts lose power, and may stay down.
+    LostHall,
+    /// The operator says that the dead are gone.
+    TrueWord,
+    /// The same of many that are only cut off. The store forgets nothing after that.
+    FalseWord,
 }
 
 /// Work that never ends.

@@ -6,7 +6,7 @@
 //! Each module knows only those below it:
 //!
 //! - `world`: one run. Its `nemesis` inflicts the faults, or its `director` those of a [`Script`],
-//!   and `recovery` waits for the job to heal, or `lockstep` for it to wait or end.
+//!   its `operator` resizes the job, and `recovery` waits for the job to heal, or `lockstep` for it to wait or end.
 //! - `process`: the production [`ringsum_protocol::Worker`], with a driver and a script.
 //! - `toy`: its backend, whose values are tokens.
 //! - `env`, `agenda`, `network`, `store`: what lies between workers.
@@ -43,7 +43,9 @@ use std::sync::Mutex;
 use std::{fmt, panic, thread};
 
 pub use harm::{Cause, Harm, Ordeal, Stuck};
-pub use scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED};
+pub use scenario::{
+    FIRST_FLEET_SEED, FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED,
+};
 pub use script::Script;
 pub use stats::Stats;
 pub use trace::Trace;

@@ -128,7 +128,7 @@ pub fn simulate(seed: u64) -> Figures {
         rng,
         now: Duration::ZERO,
         agenda: BTreeMap::new(),
-        quorum: Quorum { workers, min_workers: workers / 2 + 1 },
+        quorum: Quorum::at_least(workers, workers / 2 + 1),
         misfit,
         processes: BTreeMap::new(),
         view: (0, None),

@@ -20,6 +20,8 @@ pub const FIRST_ROUGH_SEED: u64 = 2 << 32;
 pub const FIRST_LOCKSTEP_SEED: u64 = 3 << 32;
 /// From this one on it is not, and some trainers and links are slow.
 pub const FIRST_SICK_SEED: u64 = 4 << 32;
+/// From this one on, the quorum mostly follows the ring, and an operator resizes it and names the dead.
+pub const FIRST_FLEET_SEED: u64 = 5 << 32;
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 /// Documented: a thread is taken for stuck after `step_timeout`, and at least this long.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
@@ -59,6 +61,8 @@ pub struct Scenario {
     /// If the job is in lockstep.
     pub patience: Option<Duration>,
     pub sickness: Sickness,
+    /// Once the faults are over, a ring that is blocked is told who is dead.
+    pub has_operator: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,7 +96,7 @@ impl Scenario {
             _ => StragglerWait::After(rng.any_scale_up_to(Duration::from_millis(500))),
         };
         Self {
-            quorum: Quorum { workers, min_workers },
+            quorum: Quorum::at_least(workers, min_workers),
             racks: rng.within(1..=4),
             schedule: rng.one_of([Schedule::Flat, Schedule::Nested, Schedule::Direct]),
             blocks: rng.one_of([1, 2, 5, 16]),
@@ -120,6 +124,7 @@ impl Scenario {
             write_off_after: NEVER,
             patience: None,
             sickness: Sickness::default(),
+            has_operator: false,
         }
     }
 
@@ -187,6 +192,22 @@ impl Scenario {
         Self { straggler: None, ..scenario }
     }
 
+    pub fn draw_fleet(rng: &mut Rng) -> Self {
+        let mut scenario = if rng.percent(30) { Self::draw_wide(rng) } else { Self::draw(rng) };
+        if rng.percent(80) {
+            scenario.quorum = Quorum::majority_of(scenario.quorum.workers);
+        }
+        if rng.percent(30) {
+            scenario.write_off_after = rng.up_to(4 * scenario.timing.heartbeat_timeout);
+        }
+        scenario.harms.truncate(3);
+        let of_size = [Harm::Shrink, Harm::Crowd, Harm::LostHall, Harm::TrueWord, Harm::FalseWord];
+        scenario.harms.extend(of_size.into_iter().filter(|_| rng.percent(50)));
+        let of_store = [Harm::StoreForgets, Harm::OldStore];
+        scenario.harms.extend(of_store.into_iter().filter(|_| rng.percent(40)));
+        Self { has_operator: true, ..scenario }
+    }
+
     /// Whether its flushes are owed rounds, as under an optimizer. No script's are, since it has
     /// no random faults.
     pub fn has_owed_sums(&self) -> bool {
@@ -241,6 +262,7 @@ impl Scenario {
             fault_count: 0,
             refuses: script.refuses,
             widens: script.widens,
+            has_operator: !script.quorum.is_fixed,
             ..Self::draw(rng)
         };
         if script.is_one_machine { Self { hosts_per_machine: usize::MAX, ..drawn } } else { drawn }

@@ -10,6 +10,7 @@
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
+//! ring 5                       the same, with a quorum that follows the ring
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! double W                     a launcher starts its name again, on the next free host
@@ -33,6 +34,7 @@
 //! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
+//! gone W                       the operator says that these are dead, unless the store refuses that
 //! rollback                     every script loads a checkpoint, two rounds from now
 //! cut W from W [for 2s]        `mute W to W` cuts one way only, and `heal` ends all cuts
 //! wipe store                   `restore store` brings back what it held before
@@ -79,6 +81,7 @@ pub struct Script {
 pub(crate) enum Line {
     Each(Deed, Hosts),
     Rollback,
+    Gone(Hosts),
     Cut { from: Hosts, to: Hosts, one_way: bool, lasts: Option<Duration> },
     Heal,
     WipeStore,
@@ -126,6 +129,8 @@ pub enum State {
     Evicted,
     /// It has entered this ring, or a later one. Of the store: it holds that ring's view.
     InRing(u32),
+    /// The view that it has entered has this `min_workers`.
+    Needs(usize),
     /// It is a member, and lacks a round from before its ring.
     Behind,
     CaughtUp,
@@ -175,6 +180,7 @@ impl Script {
         };
         match words {
             ["rollback"] => Some(Line::Rollback),
+            ["gone", who @ ..] => self.hosts(who).map(Line::Gone),
             ["cut", sides @ ..] => cut(sides, "from", false),
             ["mute", sides @ ..] => cut(sides, "to", true),
             ["heal"] => Some(Line::Heal),
@@ -202,6 +208,7 @@ impl Script {
     fn state(&self, words: &[&str]) -> Option<(Hosts, State)> {
         let (who, state) = match words {
             [who @ .., "in-ring", number] => (who, State::InRing(number.parse().ok()?)),
+            [who @ .., "needs", number] => (who, State::Needs(number.parse().ok()?)),
             [who @ .., "dead"] => (who, State::Dead),
             [who @ .., "member"] => (who, State::Member),
             [who @ .., "evicted"] => (who, State::Evicted),
@@ -242,11 +249,16 @@ impl Script {
 }
 
 fn header(words: &[&str]) -> Option<Script> {
-    let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
+    let ["ring", workers, options @ ..] = words else { return None };
+    let workers = workers.parse().ok()?;
+    let (quorum, options) = match options {
+        ["min", least, options @ ..] => (Quorum::at_least(workers, least.parse().ok()?), options),
+        _ => (Quorum::majority_of(workers), options),
+    };
     let known = ["skipping", "auto", "no-model", "refusing", "widening", "one-machine", "patient"];
     let known = [&known[..], &["lockstep", "slow-store"]].concat();
     options.iter().all(|option| known.contains(option)).then_some(Script {
-        quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
+        quorum,
         skips: options.contains(&"skipping"),
         is_auto: options.contains(&"auto"),
         shares_model: !options.contains(&"no-model"),

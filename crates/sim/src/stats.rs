@@ -90,6 +90,9 @@ pub struct Stats {
     pub dead_ends: u64,
     /// Restarts of the job, since the survivors could not restore an empty store.
     pub refused_restorations: u64,
+    /// The operator's words on the dead that the store took, and those that were refused.
+    pub words: u64,
+    pub refused_words: u64,
     /// Schedules with a restart of either kind: a permitted refusal.
     pub refused_schedules: u64,
     /// Schedules whose recovery was within its bound only by the term for stale gradients.
@@ -153,6 +156,8 @@ impl Stats {
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;
         self.refused_restorations += other.refused_restorations;
+        self.words += other.words;
+        self.refused_words += other.refused_words;
         self.refused_schedules += other.refused_schedules;
         self.waits_for_stale_gradients += other.waits_for_stale_gradients;
         self.slowest_healing = self.slowest_healing.max(other.slowest_healing);

@@ -113,7 +113,16 @@ pub struct Call {
 
 pub enum Operation {
     Read,
-    Swap { version: u64, view: Arc<View>, parent: RingId },
+    Swap {
+        version: u64,
+        view: Arc<View>,
+        parent: RingId,
+    },
+    /// The operator's swap.
+    Say {
+        version: u64,
+        view: Arc<View>,
+    },
     LookUp,
     Signpost(Arc<View>),
 }

@@ -1,8 +1,8 @@
 //! A share of the schedules. `make simulate` runs a million.
 
 use ringsum_sim::{
-    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace,
-    cores, simulate, sweep,
+    FIRST_FLEET_SEED, FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED,
+    Harm, Ordeal, Trace, cores, simulate, sweep,
 };
 
 #[test]
@@ -57,6 +57,16 @@ fn slow_trainers_and_links_are_left_out_and_come_back_amid_other_faults() {
     let (stats, failures) = sweep(FIRST_SICK_SEED..FIRST_SICK_SEED + 1_500, None, cores(), 1);
     assert_eq!(failures, []);
     assert!(stats.slow_links > 100 && stats.turns > 100, "{stats:?}");
+}
+
+#[test]
+fn one_side_commits_however_a_fleet_is_resized_and_whoever_is_said_to_be_gone() {
+    let (stats, failures) = sweep(FIRST_FLEET_SEED..FIRST_FLEET_SEED + 4_000, None, cores(), 1);
+    assert_eq!(failures, []);
+    let of_size = [Harm::Shrink, Harm::Crowd, Harm::LostHall, Harm::TrueWord, Harm::FalseWord];
+    assert!(of_size.iter().all(|harm| stats.faults[harm] > 500), "{stats:?}");
+    assert!(stats.words > 500 && stats.refused_words > 500, "{stats:?}");
+    assert!(stats.restorations > 500, "{stats:?}");
 }
 
 #[test]

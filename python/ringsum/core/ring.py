@@ -53,8 +53,8 @@ class Ring:
         scribe: Scribe | None = None,
     ) -> None:
         self.name = settings.name
-        self.min_workers = settings.min_workers
-        """With fewer members, no step commits."""
+        self.fewest_workers = settings.min_workers or 1
+        """How few members may go on once others have left: a `min_workers` that was given, or 1."""
         self.waits_for_all = settings.straggler_wait == math.inf
         """No worker's speed changes what a step sums."""
         self.bits = settings.bits
@@ -320,6 +320,18 @@ class Ring:
         return tuple(self._core.members())
 
     @property
+    def min_workers(self) -> int:
+        """With fewer members, no step commits. Unless it was given, it follows the job's size."""
+        return self._core.min_workers()
+
+    def survivors(self) -> list[str] | None:
+        """While the ring may not go on: the members within reach whose last step is this one's.
+
+        None if the ring steps, or if a later step is known. Members may differ for a moment.
+        """
+        return self._core.survivors()
+
+    @property
     def members_by_rank(self) -> tuple[str, ...]:
         """For collectives: the same in the order of their ranks, or else of their names."""
         return tuple(self._core.members_by_rank())
@@ -423,7 +435,7 @@ class Ring:
 
         That takes the others two steps or more. They do not wait, and this worker is given none of
         those steps, so save anything first. After `timeout` seconds the rest is written off aloud.
-        While the others would be fewer than `min_workers`, or are all evicted, it stays with no
+        While the others would be fewer than `fewest_workers`, or are all evicted, it stays with no
         gradient, for up to `stay` seconds, or else half of `timeout`.
         Returns True if nothing was written off and the job can go on. Raises `RingDead` if the
         job's latest steps end with this worker, since the evicted workers have not come for them.

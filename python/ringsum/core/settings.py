@@ -44,7 +44,8 @@ class Settings:
     compression: float | None
     """What chose `bits`, unless the caller did."""
     schedule: str
-    min_workers: int
+    min_workers: int | None
+    """None for a majority, which follows the job's size."""
     heartbeat_timeout: float
     step_timeout: float
     straggler_wait: float | None
@@ -71,7 +72,7 @@ class Settings:
     rejoin: bool
 
     def __post_init__(self) -> None:
-        if not 1 <= self.min_workers <= self.workers:
+        if self.min_workers is not None and not 1 <= self.min_workers <= self.workers:
             raise SettingError(
                 f"min_workers is {self.min_workers}, and must be from 1 to workers ({self.workers})"
             )
@@ -138,6 +139,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     bits, compression = resolve_width(given)
     lockstep = bool(given.get("lockstep"))  # Only the script knows whether it applies every step.
     patience = setting("patience", float, 60.0)
+    min_workers: int | None
     if lockstep:
         min_workers, straggler_wait, heartbeat = workers, math.inf, min(3.0, patience / 2)
     elif setting("patience", float) is not None:
@@ -146,7 +148,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
             "worker instead: give that time as heartbeat_timeout or RINGSUM_HEARTBEAT_TIMEOUT"
         )
     else:
-        min_workers = setting("min_workers", _whole, workers // 2 + 1)
+        min_workers = setting("min_workers", _whole)
         may_skip = workers >= _FEWEST_THAT_SKIP_UNASKED or given.get("repeats_work")
         straggler_wait = setting("straggler_wait", _wait, None if may_skip else math.inf)
         heartbeat = 3.0

@@ -161,6 +161,7 @@ impl Consensus {
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring && !self.view.is_lockstep,
+            Proposal::Gone { ring, .. } => ring == self.view.ring,
             Proposal::Damaged { ref worker, ring, .. } => {
                 !self.view.write_offs.iter().any(|lost| lost.worker == *worker && lost.ring > ring)
             }

@@ -254,15 +254,16 @@ mod tests {
     use crate::consensus::Timing;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
+    use crate::quorum::Quorum;
     use crate::reports::Fault;
     use crate::skipping::StragglerWait;
-    use crate::view::{Quorum, View};
+    use crate::view::View;
 
     fn first_of_three() -> Consensus {
         let second = Duration::from_secs(1);
         let founders = [("a", 0), ("b", 1), ("c", 2)];
         let founders = founders.map(|(name, id)| candidate(name, id, &[]).worker.into());
-        let view = bootstrap(&founders, Quorum { workers: 3, min_workers: 3 }, 0);
+        let view = bootstrap(&founders, Quorum::at_least(3, 3), 0);
         let timing = Timing {
             heartbeat_timeout: 3 * second,
             step_timeout: 600 * second,

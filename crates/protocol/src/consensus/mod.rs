@@ -9,6 +9,7 @@
 
 mod abstaining;
 mod alibi;
+mod burying;
 mod changing;
 mod detecting;
 mod inheriting;

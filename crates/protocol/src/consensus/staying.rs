@@ -1,4 +1,4 @@
-//! A leaver stays for a while if the ring would have fewer than `min_workers` without it.
+//! A leaver stays for a while if the ring would have fewer than a fixed `min_workers` without it.
 //!
 //! It counts towards `min_workers` though it adds no gradient, so the others go on stepping. Votes
 //! count the leavers, so those that leave together stay together, and if all leave, none stays.
@@ -56,7 +56,7 @@ impl Consensus {
     }
 
     pub(super) fn do_enough_stay(&self) -> bool {
-        self.stayers() >= self.view.quorum.min_workers
+        self.stayers() >= self.view.quorum.floor()
     }
 
     /// Whether we want to leave, and take part in no round until an absent worker has come for the
@@ -143,7 +143,7 @@ impl Consensus {
     }
 
     fn are_too_few(&self, stayers: usize) -> bool {
-        (1..self.view.quorum.min_workers).contains(&stayers)
+        (1..self.view.quorum.floor()).contains(&stayers)
     }
 }
 
@@ -155,13 +155,14 @@ mod tests {
     use crate::consensus::Timing;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
-    use crate::view::{Quorum, RingId};
+    use crate::quorum::Quorum;
+    use crate::view::RingId;
 
     /// The last vote counted three leavers of five, we among them. Then a view keeps so many.
     fn is_needed_among(members: usize) -> bool {
         let founder = |id| candidate(&format!("w{id}"), id, &[]).worker.into();
         let founders = Vec::from_iter((0..5).map(founder));
-        let first = bootstrap(&founders, Quorum { workers: 5, min_workers: 3 }, 0);
+        let first = bootstrap(&founders, Quorum::at_least(5, 3), 0);
         let mut next = View { ring: RingId { number: 2, nonce: 0 }, ..first.clone() };
         next.members.truncate(members);
         let timing = Timing {

@@ -32,7 +32,7 @@ impl Consensus {
 
     pub(super) fn put_view_back(&mut self, version: u64) {
         self.store_forgot = None;
-        self.swap_store(version, Arc::new(View { is_put_back: true, ..(*self.view).clone() }));
+        self.swap_store(version, Arc::new(View { is_put_back: true, ..self.view.unmarked() }));
     }
 
     /// This process has stood still for `pause`. If the whole ring has, a new run may have taken its
@@ -112,12 +112,12 @@ impl Consensus {
         } else if view.ring == ours {
             self.swap_store(version, Arc::new(take_over(&self.view, candidate, self.nonce(now))));
         } else if view.ring.number == ours.number + 1 && !view.restored {
-            self.enter(view, now);
+            self.enter(Arc::new(view.unmarked()), now);
         }
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let (asked_in, held_proposals, surely_dead) = match self.store_call.take() {
+        let (asked_in, held_proposals, mut surely_dead) = match self.store_call.take() {
             Some(StoreCall::Read { asked_in, held_proposals, surely_dead }) => {
                 (asked_in, held_proposals, surely_dead)
             }
@@ -161,6 +161,7 @@ impl Consensus {
             Some(view) if view.ring.number > ours.number => {
                 let is_first = !view.restored && !may_be_rolled_back;
                 let standing = if is_first {
+                    surely_dead.merge(&self.gone_by(&view));
                     Standing::First { buried: surely_dead }
                 } else {
                     Standing::MaybeRolledBack
@@ -170,6 +171,7 @@ impl Consensus {
             Some(view) if view.ring == ours && !may_be_rolled_back => {
                 self.store_forgot = None;
                 self.note_no_later_view();
+                self.hear_of_the_gone(&view);
                 self.write_next_view(version, StoreState::Current, now);
             }
             Some(view) if view.ring == ours => {
@@ -194,9 +196,7 @@ impl Consensus {
 
     /// The store holds a later view than ours.
     fn follow(&mut self, view: &View, standing: Standing, now: Duration) {
-        // That mark is the store's copy's, and no part of the view.
-        let later =
-            Successor { view: Arc::new(View { is_put_back: false, ..view.clone() }), standing };
+        let later = Successor { view: Arc::new(view.unmarked()), standing };
         self.stop(now);
         let is_next = later.view.ring.number - 1 == self.view.ring.number;
         // It may have taken effect among workers that we have never met.
@@ -292,15 +292,15 @@ mod tests {
     use crate::consensus::Timing;
     use crate::decide::tests::candidate;
     use crate::decide::{Proposal, bootstrap};
+    use crate::quorum::Quorum;
     use crate::reports::Fault;
-    use crate::view::Quorum;
 
     /// Its look at the store was under way when both froze, and is answered as soon as both wake.
     #[test]
     fn a_member_that_wakes_to_find_itself_suspected_does_not_write_its_observer_out() {
         let founders =
             [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker.into());
-        let view = Arc::new(bootstrap(&founders, Quorum { workers: 2, min_workers: 1 }, 0));
+        let view = Arc::new(bootstrap(&founders, Quorum::at_least(2, 1), 0));
         let second = Duration::from_secs(1);
         let timing = Timing {
             heartbeat_timeout: 3 * second,
@@ -342,7 +342,7 @@ mod tests {
         let founders = ["a", "b", "c", "d", "e"].into_iter().zip(0..);
         let founders =
             Vec::from_iter(founders.map(|(name, id)| on_its_own_machine(name, id).worker.into()));
-        let view = Arc::new(bootstrap(&founders, Quorum { workers: 5, min_workers }, 0));
+        let view = Arc::new(bootstrap(&founders, Quorum::at_least(5, min_workers), 0));
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(1),
             step_timeout: Duration::MAX,
@@ -428,7 +428,7 @@ mod tests {
     fn rivals_for_one_version_of_the_store_have_different_names() {
         let first_members =
             [candidate("a", 0, &[]), candidate("b", 1, &[])].map(|c| c.worker.into());
-        let view = Arc::new(bootstrap(&first_members, Quorum { workers: 2, min_workers: 1 }, 0));
+        let view = Arc::new(bootstrap(&first_members, Quorum::at_least(2, 1), 0));
         let timing = Timing {
             heartbeat_timeout: Duration::ZERO,
             step_timeout: Duration::MAX,

@@ -4,10 +4,11 @@ use super::*;
 use crate::decide::bootstrap;
 use crate::decide::tests::candidate;
 use crate::detector::LinkSample;
+use crate::quorum::Quorum;
 use crate::reports::{Fault, Reports};
 use crate::slow_link::{Probe, SlowLink};
 use crate::succession::{Standing, Successor};
-use crate::view::{Quorum, Reason, ResultDigest};
+use crate::view::{Reason, ResultDigest};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -15,7 +16,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn first_view() -> View {
     let founders = [("a", 0), ("b", 1), ("c", 2), ("d", 3)];
     let founders = founders.map(|(name, id)| candidate(name, id, &[]).worker.into());
-    bootstrap(&founders, Quorum { workers: 4, min_workers: 1 }, 0)
+    bootstrap(&founders, Quorum::at_least(4, 1), 0)
 }
 
 fn second_view(nonce: u32) -> View {
@@ -223,7 +224,7 @@ fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage(
 #[test]
 fn a_wait_for_the_last_round_brings_no_view_once_that_has_committed() {
     let writes = |has_more_to_do| {
-        let quorum = Quorum { workers: 4, min_workers: 2 };
+        let quorum = Quorum::at_least(4, 2);
         let mut a = member_a(View { quorum, ..first_view() });
         let result = ResultDigest::default();
         a.hand_in(Duration::ZERO);

@@ -49,7 +49,7 @@ impl Stopped {
     fn new(workers: usize, min_workers: usize) -> Self {
         let founder = |(name, i): (char, u64)| candidate(&name.to_string(), i, &[]).worker.into();
         let founders = Vec::from_iter(('a'..).zip(0..workers as u64).map(founder));
-        let view = bootstrap(&founders, Quorum { workers, min_workers }, 1);
+        let view = bootstrap(&founders, Quorum::at_least(workers, min_workers), 1);
         Self { position: view.start.after(view.ring, SUM), ..Self::at_start_of(view) }
     }
 
@@ -395,7 +395,7 @@ fn all_members_together_can_always_restore_an_empty_store() {
 #[test]
 fn a_job_that_is_run_again_starts_at_step_0_and_writes_off_what_the_last_run_left() {
     let founder = |name, leftover| Founder { worker: candidate(name, 0, &[]).worker, leftover };
-    let quorum = Quorum { workers: 2, min_workers: 2 };
+    let quorum = Quorum::at_least(2, 2);
     let view = bootstrap(&[founder("a", 0.0), founder("b", 3.0)], quorum, 2);
     assert_eq!(view.start, Position::default());
     assert_eq!(view.write_offs, [WriteOff { worker: "b".into(), norm: 3.0, step: 0, ring: 1 }]);

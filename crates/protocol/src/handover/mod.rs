@@ -159,7 +159,7 @@ mod tests {
     use super::*;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
-    use crate::view::Quorum;
+    use crate::quorum::Quorum;
 
     /// Of 24 workers in racks of this size, the first has left.
     fn view(rack_size: u64) -> View {
@@ -168,7 +168,7 @@ mod tests {
             worker.rack = format!("r{:02}", id / rack_size);
             worker.into()
         };
-        let quorum = Quorum { workers: 24, min_workers: 1 };
+        let quorum = Quorum::at_least(24, 1);
         let mut view = bootstrap(&Vec::from_iter((0..24).map(founder)), quorum, 0);
         let Member { worker, version, gone, .. } = view.members.remove(0);
         let (ended, reason) = (view.start, Reason::Left);

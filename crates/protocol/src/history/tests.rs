@@ -1,7 +1,8 @@
 use super::*;
 use crate::commit_tree::Summary;
 use crate::decide::tests::candidate;
-use crate::view::{Attempt, Quorum};
+use crate::quorum::Quorum;
+use crate::view::Attempt;
 use crate::{Founder, bootstrap};
 
 #[derive(Clone, Debug)]
@@ -29,7 +30,7 @@ pub fn ring(workers: usize) -> View {
         let worker = candidate(&format!("w{index}"), index as u64, &[]).worker;
         Founder { worker, leftover: 0.0 }
     };
-    bootstrap(&Vec::from_iter((0..workers).map(founder)), Quorum { workers, min_workers: 1 }, 0)
+    bootstrap(&Vec::from_iter((0..workers).map(founder)), Quorum::at_least(workers, 1), 0)
 }
 
 /// Has the member at `rank` commit a round while some worker is absent.

@@ -105,7 +105,7 @@ impl Cause {
 impl From<Reason> for Cause {
     fn from(reason: Reason) -> Self {
         match reason {
-            Reason::Died => Self::Died,
+            Reason::Died | Reason::Gone => Self::Died,
             Reason::Silent => Self::Silent,
             Reason::Partitioned => Self::Partitioned,
             Reason::Idle => Self::Idle,

@@ -38,6 +38,8 @@ pub enum Query {
     /// our own machine.
     Enrol {
         config: u64,
+        /// How many the caller expects to found the job.
+        workers: usize,
         closed: Option<Closed>,
         launch: Launch,
         leftover: f64,
@@ -92,6 +94,8 @@ pub enum Reply {
     Outdated(Launch),
     NameTaken(Peer),
     OtherConfig(JobConfig),
+    /// The host waits for so many founders. A job that runs takes a newcomer whatever it expects.
+    OtherSize(usize),
     /// This worker is neither a member nor the host.
     Later,
 }
@@ -166,6 +170,7 @@ pub enum Event {
 pub enum Refusal {
     NameTaken(Peer),
     OtherConfig(Peer, JobConfig),
+    OtherSize(Peer, usize),
     Outdated(Peer, Launch),
     /// Our own start has run this job to its end.
     Finished,

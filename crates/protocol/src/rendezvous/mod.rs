@@ -22,7 +22,8 @@ use self::roster::Roster;
 use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
-use crate::view::{Incarnation, Launch, Peer, Quorum, View};
+use crate::quorum::Quorum;
+use crate::view::{Incarnation, Launch, Peer, View};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 /// A live ring finds a store that has come back empty within this: a call that hangs, and the next.
@@ -184,11 +185,17 @@ impl Rendezvous {
                 Reply::Outdated(self.orders.launch)
             }
             Query::Enrol { launch, .. } if launch.outdates(self.orders.launch) => Reply::Later,
-            Query::Enrol { config, .. } if self.is_hosting && config != self.config.digest() => {
+            Query::Enrol { config, workers, .. }
+                if self.is_hosting
+                    && (config, workers) != (self.config.digest(), self.quorum.workers) =>
+            {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
-                Reply::OtherConfig(self.config.clone())
+                match workers == self.quorum.workers {
+                    true => Reply::OtherConfig(self.config.clone()),
+                    false => Reply::OtherSize(self.quorum.workers),
+                }
             }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
                 if self.is_hosting =>
@@ -516,6 +523,7 @@ impl Rendezvous {
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
+            Reply::OtherSize(theirs) => Some(Action::Finish(Err(Refusal::OtherSize(from, theirs)))),
             _ => None,
         }
     }
@@ -533,9 +541,10 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let launch = self.orders.launch;
+        let (launch, workers) = (self.orders.launch, self.quorum.workers);
         let (dead, predecessor) = (self.dead_member(), self.predecessor());
-        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead, predecessor };
+        let query =
+            Query::Enrol { config, workers, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }
@@ -629,7 +638,7 @@ mod tests {
 
     /// When a lone newcomer replaces a run that stays silent.
     fn replacement(store_forgets_at: Duration) -> Duration {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
         let last = Arc::new(bootstrap(&[old.into()], quorum, 1));
         let note = RunNote { run: 1, ..RunNote::default() };
@@ -660,7 +669,7 @@ mod tests {
 
     /// How many timeouts a lone requeued worker waits for, if all its last run's machines are silent.
     fn timeouts_of_a_requeue(was_host_restarted: bool) -> u32 {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [first, old, me] = [0, 1, 2].map(|id| candidate("a", id, &[]).worker);
         let view = Some(Arc::new(bootstrap(&[old.clone().into()], quorum, 1)));
         let mut host = Some((if was_host_restarted { first } else { old }, Default::default()));
@@ -699,7 +708,7 @@ mod tests {
 
     #[test]
     fn a_store_that_has_answered_is_not_blamed() {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
         rendezvous.advance(Event::Waited, Duration::ZERO);
         assert_eq!(rendezvous.waiting_for(), "the store does not answer");
@@ -709,7 +718,7 @@ mod tests {
 
     #[test]
     fn a_store_that_has_come_back_is_not_blamed() {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
         for event in [Event::StoreUnreachable("down".into()), Event::Waited, Event::View(None)] {
             rendezvous.advance(event, Duration::ZERO);
@@ -719,7 +728,7 @@ mod tests {
 
     /// When a lone newcomer begins a run on an empty store, which `is_down` at times.
     fn beginning(is_down: impl Fn(Duration) -> bool) -> Duration {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
         let (mut event, mut now) = (Event::Waited, Duration::ZERO);
         loop {
@@ -748,7 +757,7 @@ mod tests {
 
     /// When a lone newcomer begins a run on a store that is empty, or old and holds a finished run.
     fn start_of(predecessor: Predecessor, is_occupied: bool, is_old: bool) -> Duration {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
         let note = RunNote { run: 1, closed: vec![old.incarnation], ..RunNote::default() };
         let view = is_old.then(|| Arc::new(bootstrap(&[old.into()], quorum, 1)));

@@ -609,12 +609,12 @@ mod tests {
     use super::*;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
-    use crate::view::Quorum;
+    use crate::quorum::Quorum;
 
     /// A member at round 20, whose caller was last in a call `behind` rounds earlier.
     fn response(request: Request, behind: u64, is_blocked: bool) -> Response {
         let [me, joiner] = [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker);
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let view = Arc::new(bootstrap(&[me.clone().into()], quorum, 0));
         let at = |round| Position { round, step: round, ..Position::default() };
         let mut context = Context {

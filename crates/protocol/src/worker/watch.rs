@@ -262,12 +262,13 @@ mod tests {
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
     use crate::numbering::Mark;
-    use crate::view::{Absentee, Quorum};
+    use crate::quorum::Quorum;
+    use crate::view::Absentee;
 
     #[test]
     fn an_absence_is_timed_afresh_after_a_missed_view() {
         let founders = [candidate("a", 0, &[]).worker.into()];
-        let mut view = bootstrap(&founders, Quorum { workers: 1, min_workers: 1 }, 1);
+        let mut view = bootstrap(&founders, Quorum::at_least(1, 1), 1);
         let (worker, version) = (candidate("b", 1, &[]).worker, view.members[0].version);
         let (ended, reason) = (view.start, Reason::Silent);
         view.absent.push(Absentee {
@@ -291,7 +292,7 @@ mod tests {
     #[test]
     fn a_joiner_names_no_step_until_it_knows_the_models() {
         let founders = [candidate("a", 0, &[]).worker.into()];
-        let mut view = bootstrap(&founders, Quorum { workers: 1, min_workers: 1 }, 1);
+        let mut view = bootstrap(&founders, Quorum::at_least(1, 1), 1);
         view.start.step = 95;
         let mut watch = Watch::default();
         watch.enter_ring(&view, None, &mut Outbox::default(), Duration::ZERO);

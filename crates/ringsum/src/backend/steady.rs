@@ -41,7 +41,7 @@ fn first_view(members: usize) -> View {
         }
         .into()
     }));
-    bootstrap(&founders, Quorum { workers: members, min_workers: members }, 0)
+    bootstrap(&founders, Quorum::at_least(members, members), 0)
 }
 
 pub fn members(count: usize, dir: &Path, adjust: impl Fn(&mut Config)) -> Vec<Member> {

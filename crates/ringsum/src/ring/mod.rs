@@ -129,6 +129,19 @@ impl Ring {
         view.members.iter().map(|member| member.worker.name.clone()).collect()
     }
 
+    /// That of the latest ring.
+    pub fn min_workers(&self) -> usize {
+        self.node.state.lock().worker.consensus().view().quorum.min_workers
+    }
+
+    /// While the ring may not go on: those within reach whose last step is the caller's last.
+    pub fn survivors(&self) -> Option<Vec<String>> {
+        let worker = &self.node.state.lock().worker;
+        let has_seen_all = worker.is_caught_up() && worker.seen().round == worker.latest().round;
+        let survivors = worker.consensus().survivors().filter(|_| has_seen_all)?;
+        Some(survivors.into_iter().map(str::to_owned).collect())
+    }
+
     /// The schedule in use. `None` while we are not a member.
     pub fn schedule(&self) -> Option<Schedule> {
         self.node.state.lock().worker.routing().map(|routing| routing.schedule)

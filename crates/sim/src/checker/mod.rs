@@ -4,6 +4,7 @@
 mod ledger;
 mod lineage;
 mod losses;
+mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -17,6 +18,7 @@ use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
 use lineage::Lineage;
 use losses::Losses;
+use quorum::Words;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -61,6 +63,7 @@ pub struct Checker {
     pub has_owed_sums: bool,
     pub lineage: Lineage,
     pub losses: Losses,
+    pub words: Words,
 }
 
 impl Checker {
@@ -278,6 +281,7 @@ impl Checker {
             );
         } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
+            self.words.check(self.newest_view(), view, &self.leavers);
             let since = std::mem::take(&mut self.absent_since);
             self.announced(view, |worker| {
                 since.get(&worker).is_some_and(|&at| now - at >= write_off_after)

@@ -18,7 +18,8 @@ use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
 use crate::scenario::{
-    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED, Scenario,
+    FIRST_FLEET_SEED, FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED,
+    Scenario,
 };
 use crate::script::Script;
 use crate::stats::{Spent, Stats};
@@ -101,6 +102,8 @@ pub struct Env {
     pub calls: BTreeMap<u64, usize>,
     /// The round before which it ends, and the host that then saves the result for so long.
     pub ending: Option<(u64, usize, Duration)>,
+    /// The operator has said of a living worker that it is dead.
+    pub has_false_word: bool,
     gradients: u64,
     pub messages: Messages,
     pub pool: Arc<Pool>,
@@ -111,6 +114,7 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = match script {
             Some(script) => Scenario::draw_for(script, &mut rng),
+            None if seed >= FIRST_FLEET_SEED => Scenario::draw_fleet(&mut rng),
             None if seed >= FIRST_SICK_SEED => Scenario::draw_sick(&mut rng),
             None if seed >= FIRST_LOCKSTEP_SEED => Scenario::draw_lockstep(&mut rng),
             None if seed >= FIRST_ROUGH_SEED => Scenario::draw_rough(&mut rng),
@@ -131,6 +135,7 @@ impl Env {
             trace,
             ambush: None,
             votes: 0,
+            has_false_word: false,
             breaking: BTreeSet::new(),
             damaged: BTreeSet::new(),
             cannot_dial: BTreeSet::new(),

@@ -57,6 +57,16 @@ impl Env {
                 }
                 Some(Input::Swapped(Ok(())))
             }
+            Operation::Say { version, view } => {
+                if self.store.is_at(version) {
+                    note!(self, "store: the word on {:?}", view.said_gone);
+                    self.stats.words += 1;
+                    self.checker.words.said.entry(view.ring).or_default().extend(&view.said_gone);
+                    self.store.write(view, &mut self.rng);
+                    self.reached(Moment::Swap);
+                }
+                None
+            }
             Operation::LookUp => Some(Input::LookedUp(self.store.look_up())),
             Operation::Signpost(view) => {
                 self.store.signpost = Some(view);
@@ -85,6 +95,6 @@ fn failure(operation: &Operation) -> Option<Input> {
         Operation::Read => Some(Input::Read(Err("timed out".into()))),
         Operation::Swap { .. } => Some(Input::Swapped(Err("timed out".into()))),
         Operation::LookUp => Some(Input::LookedUp(None)),
-        Operation::Signpost(_) => None,
+        Operation::Signpost(_) | Operation::Say { .. } => None,
     }
 }

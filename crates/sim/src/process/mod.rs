@@ -267,7 +267,7 @@ impl Process {
                 self.ring = view.ring;
                 env.checker.entered(&view, env.now(), env.scenario.write_off_after);
                 env.stats.rings_beyond_workers +=
-                    u64::from(view.members.len() > view.quorum.workers);
+                    u64::from(view.members.len() > env.scenario.quorum.workers);
                 env.reached(Moment::Ring);
             }
             Output::ReadStore => self.call_store(Operation::Read, env),

@@ -47,7 +47,7 @@ impl World {
         self.note(format_args!("the job is founded"));
         let (workers, min_workers) = (self.scenario.workers, self.scenario.min_workers);
         let peers = Vec::from_iter((0..workers).map(|host| self.new_peer(host)));
-        let view = Arc::new(first_view(&peers, Quorum { workers, min_workers }));
+        let view = Arc::new(first_view(&peers, Quorum::at_least(workers, min_workers)));
         self.ring = Ring { view: Some(view.clone()), lives: self.ring.lives, ..Ring::default() };
         self.ring.attempts = self.events_added;
         for (host, me) in peers.into_iter().enumerate() {

@@ -96,6 +96,7 @@ impl World {
             State::Member => is_member,
             State::Evicted => !is_member,
             State::InRing(number) => worker.is_some_and(|w| w.view().ring.number >= number),
+            State::Needs(least) => worker.is_some_and(|w| w.view().quorum.min_workers == least),
             State::Behind => is_behind == Some(true),
             State::CaughtUp => is_behind == Some(false),
             State::InDoubt => worker.is_some_and(|worker| worker.in_doubt()),
@@ -121,6 +122,7 @@ impl World {
                 let cut = Partitioned { from: Side::Only(from), to: Side::Only(to), during };
                 self.env.network.cut(cut, one_way);
             }
+            Line::Gone(hosts) => self.say_hosts_are_gone(&hosts),
             Line::Heal => self.env.network.heal(),
             Line::WipeStore => {
                 self.count(Harm::StoreForgets);

@@ -4,6 +4,7 @@ mod bound;
 mod director;
 mod lockstep;
 mod nemesis;
+mod operator;
 mod recovery;
 
 use std::collections::BTreeMap;
@@ -170,7 +171,7 @@ impl World {
     /// Starts the job, or restarts all of it: one process for each name, with the file on its host.
     fn bootstrap(&mut self) {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
-        let hosts = self.staff();
+        let hosts = self.staff_of(self.env.scenario.quorum.min_workers);
         // As the host of a rendezvous does, for the version to swap.
         self.env.store.read(self.env.now(), &mut self.env.rng);
         let founders = Vec::from_iter(hosts.into_iter().map(|host| Founder {
@@ -195,8 +196,15 @@ impl World {
         }
     }
 
-    /// Leaves one host for each name, brings back enough of the retired, and returns those in use.
+    /// Enough hosts for the ring's quorum, or for its floor if the operator can say who is gone.
     fn staff(&mut self) -> Vec<usize> {
+        let quorum = self.env.checker.newest_view().quorum;
+        let may_shrink = self.env.store.ring().is_some_and(|it| self.env.store.vouches_for(it));
+        self.staff_of(if may_shrink { quorum.floor() } else { quorum.min_workers })
+    }
+
+    /// Leaves one host for each name, brings back enough of the retired, and returns those in use.
+    fn staff_of(&mut self, fewest: usize) -> Vec<usize> {
         let hosts = self.env.hosts.iter().enumerate();
         let newest = BTreeMap::from_iter(hosts.map(|(index, host)| (host.name, index)));
         for host in 0..self.env.hosts.len() {
@@ -208,7 +216,7 @@ impl World {
         let (mut staff, retired): (Vec<_>, Vec<_>) =
             newest.into_values().partition(|&host| !self.env.hosts[host].retired);
         for host in retired {
-            if staff.len() < self.env.scenario.quorum.min_workers {
+            if staff.len() < fewest {
                 self.env.hosts[host].retired = false;
                 staff.push(host);
             } else {

@@ -133,6 +133,8 @@ impl World {
                 let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
                 self.env.network.cut(Partitioned { from, to, during }, true);
             }
+            // No protocol could keep two sides apart then: see docs/guarantees.md.
+            Harm::StoreForgets | Harm::OldStore if env.has_false_word => {}
             Harm::StoreForgets => self.restart_store(Backup::default(), during),
             Harm::OldStore => {
                 let recent = env.store.backups.len().saturating_sub(env.rng.one_of([2, 3, 30]));
@@ -183,6 +185,10 @@ impl World {
                 let count = env.rng.within(1..=env.scenario.quorum.workers.min(RACK));
                 (0..count).for_each(|_| self.hire(Name(self.env.hosts.len())));
             }
+            Harm::Shrink => self.shrink(during),
+            Harm::LostHall => self.lose_a_hall(during),
+            Harm::TrueWord => self.say_the_dead_are_gone(),
+            Harm::FalseWord => self.misjudge_a_hall(during),
             Harm::Rot => {
                 let overflows = env.rng.one_of([0, 3]);
                 self.tell(victim, Input::Order(Order::Rot(overflows)));

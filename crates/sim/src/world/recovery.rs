@@ -116,6 +116,10 @@ impl World {
         }
 
         let waited = self.env.now() - watch.since;
+        let is_blocked = self.processes.values().any(|it| it.consensus().blocked().is_some());
+        if self.env.scenario.has_operator && is_blocked {
+            self.say_the_dead_are_gone();
+        }
         if self.has_stepped(watch) && self.is_whole(&staff) && self.starves_nobody(watch) {
             self.env.stats.slowest_healing = self.env.stats.slowest_healing.max(waited);
             self.inflict_lasting_fault(&staff);
@@ -157,6 +161,7 @@ impl World {
             self.running(member.worker.incarnation).is_some_and(|process| process.is_untroubled())
         };
         self.env.store.vouches_for(view.ring)
+            && self.env.store.view.as_ref().is_some_and(|it| it.said_gone.is_empty())
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
             && !self.env.checker.unannounced.iter().any(|&it| self.env.is_alive(it))
@@ -224,7 +229,7 @@ impl World {
     }
 
     /// Nor if most members are gone for good, and no worker is on their machines: a firewall
-    /// would look the same. The rest must say that they refuse.
+    /// would look the same, unless an operator can say otherwise. The rest must say that they refuse.
     fn lacks_a_majority(&self) -> bool {
         let view = self.known_view();
         let has_no_heir = |gone: &&Member| {
@@ -234,7 +239,10 @@ impl World {
                 .all(|it| it.machine != gone.worker.machine)
         };
         let (members, lost) = (view.members.len(), view.members.iter().filter(has_no_heir).count());
+        let takes_a_word =
+            self.env.scenario.has_operator && !self.env.store.has_forgotten_since(view.ring);
         2 * lost > members
+            && !takes_a_word
             && members - lost < view.quorum.min_workers
             && self.living(view).all(|member| member.blocked().is_some())
     }
@@ -254,7 +262,7 @@ impl World {
 
     fn inflict_lasting_fault(&mut self, staff: &[usize]) {
         use Lasting::{Death, Hang, OneWaySplit, PairPartitions, Pause, Split, StoreOutage};
-        let spare = staff.len() - self.env.scenario.quorum.min_workers;
+        let spare = staff.len() - self.env.checker.newest_view().quorum.min_workers;
         let rng = &mut self.env.rng;
         let fault = match spare {
             0 => StoreOutage,

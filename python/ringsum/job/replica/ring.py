@@ -16,7 +16,7 @@ from ringsum.replicas.owed import SharedOwed, outline
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
 
-_FIXED = "name", "bits", "tensor_bits", "min_workers", "run_id", "waits_for_all"
+_FIXED = "name", "bits", "tensor_bits", "fewest_workers", "run_id", "waits_for_all"
 _CHANGING = "next_step", "bytes_sent", "behind", "is_owed_round_next", "is_inheriting"
 _PIECE_BYTES = 16 << 20
 T = TypeVar("T")

@@ -35,6 +35,7 @@ _Flow = tuple[Member, Member]
 _MEND_LINK = "Check its cable, card and switch port."
 _FIX_FOR_REASON = {
     "Died": "Start it again under the same name, and it gets its residual back.",
+    "Gone": "If its host comes back, start it again under the same name.",
     "Silent": "It is paused, down, or its link is cut or choked. It returns by itself once it can.",
     "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
     "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",

@@ -41,7 +41,7 @@ class StatusCollector(Collector):
         lost_at = max((lost.step for lost in ring.write_offs), default=-1)
         yield gauge("last_write_off_step", "When a residual was last written off, or -1", lost_at)
         yield gauge("members", "Workers in the ring", len(ring.members))
-        yield gauge("workers", "Workers that the job was started with", ring.workers)
+        yield gauge("workers", "Members, and places kept for lost workers", ring.workers)
         yield gauge("min_workers", "Fewer than this refuse to go on", ring.min_workers)
         yield gauge("since_commit_seconds", "Since the last commit", metrics.seconds_since_commit)
         yield counter("lost_to_stragglers_seconds", "By the average worker", metrics.stragglers_s)

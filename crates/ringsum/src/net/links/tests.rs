@@ -46,7 +46,7 @@ fn worker(name: &str) -> (Arc<End>, Links<End>, Acceptor) {
 
 fn ring_of(workers: [&Links<End>; 2]) -> View {
     let founders = workers.map(|links| links.identity.me.clone().into());
-    bootstrap(&founders, Quorum { workers: 2, min_workers: 2 }, 0)
+    bootstrap(&founders, Quorum::at_least(2, 2), 0)
 }
 
 /// Runs of empty ones, among others of up to three batches.

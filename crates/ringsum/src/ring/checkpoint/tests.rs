@@ -48,7 +48,7 @@ pub(in crate::ring) fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bo
             coordinator: url.clone(),
             job: "copying".into(),
             secret: secret.clone(),
-            quorum: Quorum { workers: 2, min_workers: 1 },
+            quorum: Quorum::at_least(2, 1),
             name: name.into(),
             number: None,
             start: 0,

@@ -1,0 +1,55 @@
+//! How large a job is, and how few of its workers may go on.
+//!
+//! Each view has a quorum of its own. That is safe, since rival views are judged by the quorum of the
+//! ring that they follow: see `succession.rs`, and journal/a-quorum-that-follows-the-ring.md.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    /// The job's size: its members, and the places that are kept for workers which it has lost. For
+    /// a worker that has no view yet, it is how many found the job.
+    pub workers: usize,
+    /// A ring with fewer members commits nothing.
+    pub min_workers: usize,
+    /// The user has chosen `min_workers`. Otherwise it is a majority, and follows the size.
+    pub is_fixed: bool,
+}
+
+impl Quorum {
+    pub fn majority_of(workers: usize) -> Self {
+        Self { workers, min_workers: workers / 2 + 1, is_fixed: false }
+    }
+
+    pub fn at_least(workers: usize, min_workers: usize) -> Self {
+        Self { workers, min_workers, is_fixed: true }
+    }
+
+    pub fn fixed_min(self) -> Option<usize> {
+        self.is_fixed.then_some(self.min_workers)
+    }
+
+    /// How few members may be left, once others have gone in good order.
+    pub fn floor(self) -> usize {
+        self.fixed_min().unwrap_or(1)
+    }
+
+    /// After so many workers have given up their places, the size is that of the `holders` that are
+    /// left. It may not have fallen, if newcomers had filled those places already.
+    pub(crate) fn without(self, departures: usize, holders: usize) -> Self {
+        if departures == 0 {
+            return self;
+        }
+        let workers = self.workers.min(holders).max(self.floor());
+        let min_workers = self.fixed_min().unwrap_or(self.min_workers.min(workers / 2 + 1));
+        Self { workers, min_workers, ..self }
+    }
+
+    /// For a ring of so many members, which the last quorum has backed. Leavers count as backers, so
+    /// it may be no majority. It then needs all its members.
+    pub(crate) fn of_ring(self, members: usize) -> Self {
+        let workers = self.workers.max(members);
+        let min_workers = self.fixed_min().unwrap_or(members.min(workers / 2 + 1));
+        Self { workers, min_workers, ..self }
+    }
+}

@@ -1,0 +1,50 @@
+//! Holds each view's quorum against the last one's, and against what the operator has said.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ringsum_protocol::{Incarnation, Quorum, Reason, RingId, View};
+
+use super::promise;
+use crate::tokens::Name;
+
+#[derive(Default)]
+pub struct Words {
+    /// The workers that the store has had the word on, by the ring whose view it then held.
+    pub said: BTreeMap<RingId, BTreeSet<Incarnation>>,
+}
+
+impl Words {
+    /// `next` has taken effect. The `leavers` have been told to leave.
+    pub fn check(&self, last: &View, next: &View, leavers: &BTreeSet<Name>) {
+        let (before, now, members) = (last.quorum, next.quorum, next.members.len());
+        let Quorum { workers, min_workers, .. } = now;
+        promise!("quorum", now.fixed_min() == before.fixed_min(), "{now:?} follows {before:?}");
+        promise!("quorum", members.max(min_workers) <= workers, "{members} members of {now:?}");
+        let follows =
+            now.is_fixed || next.is_short() || min_workers == members.min(workers / 2 + 1);
+        promise!("quorum", follows, "{members} members of {now:?}");
+
+        let said = self.said.get(&last.ring).cloned().unwrap_or_default();
+        let evicted = last.members.iter().map(|member| &member.worker);
+        let evicted = Vec::from_iter(evicted.filter(|it| next.rank_of(it.incarnation).is_none()));
+        let left = evicted.iter().filter(|it| leavers.contains(&Name::parse(&it.name))).count();
+        let unnamed = last.members.iter().filter(|it| !said.contains(&it.worker.incarnation));
+        let needed = match said.is_empty() {
+            true => before.min_workers,
+            false => before.min_workers.min(unnamed.count() / 2 + 1).max(before.floor()),
+        };
+        let is_backed = next.is_short() || members + left >= needed;
+        promise!("quorum", is_backed, "{members} go on and {left} leave, of {before:?}");
+
+        let is_written_off = last.absent.iter().any(|it| next.find(&it.worker.name).is_none());
+        let may_shrink = left > 0 || is_written_off || !said.is_empty();
+        promise!("quorum", may_shrink || workers >= before.workers, "{now:?} follows {before:?}");
+        // Each of those that have gone in this view is now listed so, and holds no place.
+        let is_out = |reason| matches!(reason, Reason::Left | Reason::Gone);
+        let out = Vec::from_iter(next.absent.iter().filter(|it| is_out(it.reason)));
+        let must_shrink = !next.is_short() && out.iter().any(|it| evicted.contains(&&it.worker));
+        let closed = evicted.iter().filter(|it| next.find(&it.name).is_none()).count();
+        let places = (members + next.absent.len() - out.len() + closed).max(now.floor());
+        promise!("quorum", !must_shrink || workers <= places, "{now:?} has {places} places");
+    }
+}

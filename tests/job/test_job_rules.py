@@ -295,6 +295,8 @@ def test_a_worker_that_fails_where_others_succeed_leaves_and_no_batch_is_lost(la
         ({"state": {"model": {}}}, "rename"),
         ({"save_evry": 10}, "no argument 'save_evry'"),
         ({"save_every": 0.5}, "whole number"),
+        ({"save_every": "10m"}, 'a time such as "10min"'),
+        ({"save_every": "0s"}, 'a time such as "10min"'),
         ({"checkpoints": None}, "a folder's path"),
         ({"state": [{}]}, "a dict of names"),
         ({"log": 3}, "a folder for TensorBoard"),

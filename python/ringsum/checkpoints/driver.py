@@ -5,7 +5,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
 from copy import deepcopy
 from dataclasses import asdict, fields
@@ -23,6 +23,7 @@ from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
 from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import Replica, State
+from ringsum.checkpoints.survivors import Saving, SurvivorsSave
 from ringsum.core.buffers import Buffer
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array
@@ -39,7 +40,7 @@ _WARNINGS = 10
 
 
 class Checkpoints:
-    """One member's part in resuming and saving. No call but `peek` waits for the storage.
+    """One member's part in resuming and saving. In a ring that goes on, only `peek` waits for I/O.
 
     Put `parts()` and `note()` in every round, and give every committed round to `apply` before the
     state is changed. All members call `want` and `begin` alike, between the same two rounds.
@@ -100,6 +101,8 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
+        self._has_survived = False
+        """It has done its part in a survivors' save since the last round."""
         if self._member.leads and not restarts.expects_a_folder():
             background.start(self.folder.mark)
 
@@ -177,6 +180,23 @@ class Checkpoints:
             self._recovery = background.start(self._try_storage, ledger.last)
         self._advance()
 
+    def save_as_a_survivor(
+        self, step: int, saving: Saving, survivors: Callable[[], list[str] | None]
+    ) -> None:
+        """Call it when the ring has refused a round, with the state as the last one left it.
+
+        If too few workers are left to go on, they save that state for the next launch to resume
+        from. This then waits for the storage, for up to two minutes.
+        """
+        member, ledger, stage = self._member, self._member.ledger, self._stage
+        if not self.is_ready or self._has_survived:
+            return
+        tags = stage.save["tags"] if isinstance(stage, Writing | Confirming) else []
+        name = name_of(step, ledger.claim, ledger.serial + 1)
+        checkpoint = Checkpoint(name, step, tuple(sorted({*tags, *self.wanted_tags})), {}, 0)
+        save = SurvivorsSave(member, checkpoint, len(self._crew), saving)
+        self._has_survived = save.run(survivors)
+
     def parts(self) -> dict[str, Array]:
         """The tensors to add to the next round. There are none but during a resume."""
         return self._stage.parts() if isinstance(self._stage, Loading) else {}
@@ -210,7 +230,7 @@ class Checkpoints:
         member, ledger, news = self._member, self._member.ledger, News()
         if member.snapshot:
             member.snapshot.finish()
-        self._crew, turn = frozenset(crew), ledger.turn % 256
+        self._crew, turn, self._has_survived = frozenset(crew), ledger.turn % 256, False
         heard = {
             name: Note(note[1], memoryview(note)[2:])
             for name, note in notes.items()

@@ -12,6 +12,8 @@ from ringsum.checkpoints.layout import FORMAT, File, digest_of
 from ringsum.core.storage import Storage, Unlistable
 
 LOG = "_ringsum/log"
+SURVIVORS = "by survivors"
+"""In the `info` of a checkpoint that workers saved when their ring could not go on."""
 NAME = re.compile(r"step-\d{8,}-run-\d+-save-\d+")
 
 
@@ -199,9 +201,10 @@ def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Che
 
     def stays(each: Checkpoint) -> bool:
         age, gap = newest - each.ordinal, each.ordinal & -each.ordinal
-        if each.is_set_aside or age < keep or each.name in tagged:
+        if each.is_set_aside or each.name in tagged:
             return True
-        return keep_older and (age < 2 * gap or gap == each.ordinal)
+        is_older_kept = keep_older and (age < 2 * gap or gap == each.ordinal)
+        return (age < keep or is_older_kept) and SURVIVORS not in each.info
 
     return list(filter(stays, kept))
 

@@ -12,6 +12,7 @@ from ringsum.checkpoints.errors import Changed, Refused, Unavailable
 from ringsum.checkpoints.folder import MARK
 from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
+from ringsum.checkpoints.offers import Offers
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
 from ringsum.core.storage import NoHardLinks
@@ -141,7 +142,7 @@ class Claiming(Poll):
             if (later := folder.log.read(last.number + 1)).run != last.run:
                 break
             last = later
-        resume = None
+        last, resume = Offers(folder.storage).adopt(folder.log, last), None
         if newest := last.newest():
             saved, where = folder.entry_of(newest, last), f"{folder.location}/{newest.name}"
             resume = {

@@ -1,8 +1,9 @@
 """The only code that removes any part of a save.
 
 A file goes only if a record says that ringsum wrote it and needs it no more: the log, for a
-checkpoint that it has thinned, or this run's memory, for a save of its own that failed. The log is
-believed only once this run has loaded or confirmed a whole checkpoint. No listing chooses anything.
+checkpoint that it has thinned, an offer that the log has passed, or this run's memory, for a save
+of its own that failed. The log is believed only once this run has loaded or confirmed a whole
+checkpoint. No listing chooses anything.
 """
 
 import logging
@@ -13,7 +14,8 @@ from contextlib import suppress
 from ringsum.checkpoints.errors import Damaged
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import File
-from ringsum.checkpoints.log import place_of
+from ringsum.checkpoints.log import Entry, place_of
+from ringsum.checkpoints.offers import Offers
 
 logger = logging.getLogger("ringsum")
 
@@ -39,6 +41,18 @@ class Retention:
                     del self._due[name]
                     if not serial and name not in kept:
                         self._name_the_rest(name)
+            self._remove_offers(ours, last)
+
+    def _remove_offers(self, ours: Entry, last: Entry) -> None:
+        """Those that no launch can adopt any more. A checkpoint may have the same folder."""
+        offers, kept = Offers(self._storage), {each.name: each for each in last.kept}
+        reached = place_of(ours.kept[-1].name) if ours.serial else (ours.number, 0)
+        for offer in offers.listed():
+            if place_of(name := offer.checkpoint.name) <= reached:
+                confirmed = self._log.entry_of(kept[name]).files if name in kept else ()
+                unused = {*offer.files} - {*confirmed}
+                if not unused or self._remove(name, unused):
+                    offers.remove(offer)
 
     def abandon(self, name: str, serial: int, files: Iterable[File]) -> None:
         """A failed save may yet reach the log, until a later one has. So it goes only then."""

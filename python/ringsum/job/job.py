@@ -24,6 +24,7 @@ from ringsum.job.machine import Machine, Parts
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
 from ringsum.job.rounds import Rounds
+from ringsum.job.save_period import SavePeriod
 from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
@@ -40,8 +41,6 @@ logger = logging.getLogger("ringsum")
 Loss = Callable[[Any], Tensor | tuple[Tensor, Any]]
 
 _TRAIN = "train"
-_STEPS_FOR_AN_EXACT_SAVE = 1000
-"""With so many between saves, their owed rounds take about 0.5% of a job's time."""
 _OURS = {"same_start", "repeats_work", "save_state", "load_state", "divisor", "cancel", "lockstep"}
 _OURS |= {"spare_tensors"}
 _FOR_JOIN = {"coordinator", "name", "rank", "workers", "bits", "exact", *Options.__optional_keys__}
@@ -58,9 +57,9 @@ class Job:
             An object whose load replaces its tensors goes in `InPlace(...)` or `ByValue(...)`.
         config: The script's settings. A launch whose settings differ from its checkpoint's is
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
-        save_every: Steps between checkpoints.
+        save_every: Steps between checkpoints, or a time such as "90s", "10min" or "2h".
         exact_saves: Has every checkpoint hold what compression has put off, as a pause's does.
-            Each then costs a sum in float32. By default it is on unless `save_every` is under 1000.
+            Each then costs a sum in float32. It is on unless `save_every` is under 1000 or 25 min.
         keep: How many of the newest checkpoints are kept, besides tagged ones and a few older.
         start_from: A dict of states that a script has saved, as a path or a function that returns
             it. It is loaded only while the folder has no checkpoint.
@@ -85,7 +84,7 @@ class Job:
         config: Any = None,
         accept: Iterable[str] | None = (),
         seed: int = 0,
-        save_every: int | None = 1000,
+        save_every: int | str | None = 1000,
         exact_saves: bool | None = None,
         keep: int = 3,
         start_from: StartFrom | None = None,
@@ -142,11 +141,10 @@ class Job:
             check_declared(name, each)
         self._objects = own | dict(sorted(declared.items()))
         self._seed = whole("seed", seed, 0)
-        save_every = whole_or_none("save_every", save_every)
-        saves_seldom = save_every is None or save_every >= _STEPS_FOR_AN_EXACT_SAVE
+        period = SavePeriod.of(save_every)
         self._settings: dict[str, Any] = {
-            "save_every": save_every,
-            "exact_saves": saves_seldom if exact_saves is None else bool(exact_saves),
+            "save_every": period,
+            "exact_saves": period.is_long if exact_saves is None else bool(exact_saves),
             "loss_scale": loss_scale and float(loss_scale),
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),

@@ -345,6 +345,18 @@ class Machine:
             self._codec.update(rest, order=_ORDER_OF_TENSORS)
             yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
+    @contextmanager
+    def saving_aside(self, ring_state: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+        """As `saving`, for a save that only some workers make. It leaves the state as it was."""
+        carries, codec = self.course.carries, dict(self._codec)
+        try:
+            with self.saving(ring_state) as info:
+                yield info
+        finally:
+            self.course.carries = carries
+            self._codec.clear()
+            self._codec.update(codec)
+
     def _skip(self, batches: int) -> None:
         if self.recipe.catalogue.data.is_indexed:
             self.ledger.to_skip += batches

@@ -9,6 +9,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from ringsum.job.data import Catalogue
+from ringsum.job.save_period import SavePeriod
 
 StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
 
@@ -53,7 +54,7 @@ class Recipe:
     epochs: int | None
     micro_batches: int
     carry: bool
-    save_every: int | None
+    save_every: SavePeriod
     exact_saves: bool
     loss_scale: float | None
     max_dropped: int

@@ -5,8 +5,8 @@ import math
 import os
 import signal
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TYPE_CHECKING, Any, cast
 
 from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
@@ -128,7 +128,7 @@ class Rounds:
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
-            joining = sizes, quorum_timeout, {**options, **own}
+            joining = sizes, quorum_timeout, {**options, **own, "when_stuck": self._survive}
             self._exchange = exchange = (
                 cast(Exchange, replica.connect(recipe, *joining))
                 if replica
@@ -198,6 +198,9 @@ class Rounds:
         self._report_log(note)
         self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
+        is_time_to_save = time.monotonic() - self._save_began > self._recipe.save_every.seconds
+        if is_time_to_save and not self._is_held:
+            note.flags |= Flag.SAVE  # Clocks differ, so the first that is due asks for all.
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
             note.details.pop(key, None)  # The signal may have killed a process that was reading.
@@ -268,6 +271,7 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
+                self._save_began = time.monotonic()
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -276,7 +280,7 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step) and not course.is_pausing:
+        if is_due(self._recipe.save_every.steps, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
@@ -307,6 +311,18 @@ class Rounds:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             self._checkpoints.begin(course.step, info, wait=bool(course.agenda))
 
+    def _survive(self, ring: Ring) -> None:
+        """Of a replica, only the first process is here, so it needs to have the whole state."""
+
+        @contextmanager
+        def saving() -> Iterator[dict[str, Any]]:
+            with self._machine.saving_aside(ring.state_dict()) as info:
+                yield info | {"workers": self._watchdog.workers}
+
+        if not (self._replica and self._replica.is_sharded):
+            with suppress(Error):  # A step has committed after all, or a copy is half made.
+                self._checkpoints.save_as_a_survivor(self._course.step, saving, ring.survivors)
+
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
         if self._copies > _MOST_COPIES:
@@ -330,7 +346,9 @@ class Rounds:
         silent = [name for name in course.signalled if name in names and name not in notes.names]
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
         signalled, crew = len(course.signalled), len(names)
-        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.fewest_workers)
+        is_too_many = signalled and (
+            2 * signalled >= crew or crew - signalled < ring.fewest_workers
+        )
         if notes.having(Flag.PAUSE):
             report_asked()
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):

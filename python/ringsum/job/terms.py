@@ -20,8 +20,7 @@ from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.recipe import Recipe
 
-_SETTINGS = ["steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "carry"]
-_SETTINGS += ["save_every", "exact_saves"]
+_SETTINGS = "steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "carry", "exact_saves"
 
 
 class Terms:
@@ -38,6 +37,7 @@ class Terms:
             self._first_batches([] if was_compared else [recipe.catalogue, *scored])
         )
         self._settings = {name: getattr(recipe, name) for name in _SETTINGS} | {
+            "save_every": recipe.save_every.steps or f"{recipe.save_every.seconds:g}s",
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
             **{f"the data of {each.name}": _digest(each) for each in scored},

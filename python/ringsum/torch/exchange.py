@@ -26,6 +26,7 @@ from ringsum.core.joining import join
 from ringsum.core.outputs import Memory, Outputs
 from ringsum.core.pending import Pending
 from ringsum.core.reporting import report_stuck
+from ringsum.core.ring import Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Array, Step
 from ringsum.core.widths import TRAINING_TUNING
@@ -72,7 +73,8 @@ class Exchange:
         check_parameters(parameters)
         _refuse_a_second_model(settings)
         self._parameters = parameters
-        self._quorum_timeout = quorum_timeout
+        self._quorum_timeout, settings = quorum_timeout, dict(settings)
+        self._when_stuck: Callable[[Ring], None] = settings.pop("when_stuck", lambda _: None)
         self._names = ring_names(parameters)
         self._row_counts = {
             layer.weight: f"(rows of {self._names[layer.weight]})"
@@ -527,6 +529,7 @@ class Exchange:
                 except StaleGradient:
                     self.withdraw()
                 except (StepAborted, OutcomeUnknown) as error:
+                    self._when_stuck(self.ring)  # First, since a launcher may end a stuck worker.
                     # A worker that the ring needs may take longer than that to fetch the model.
                     quiet, now = self.ring._core.seconds_since_transfer(), time.monotonic()
                     if min(now - began, quiet) > self._quorum_timeout:

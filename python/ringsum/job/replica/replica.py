@@ -48,6 +48,7 @@ class Replica:
         self.rank, self.size = group.rank(), group.size()
         self.is_alone = not self._place.is_separate
         self._sharded = fsdp.units(each for each in objects.values() if isinstance(each, nn.Module))
+        self.is_sharded = bool(self._sharded)
         for each in self._sharded:
             fsdp.reshard(each)  # After a forward pass, `parameters()` would give whole copies.
         layout.check_layers(objects["model"])

@@ -232,3 +232,13 @@ def test_skipped_batches_are_called_lost_only_if_nobody_repeats_them(
     observer = Observer(job.coordinator.url, "default")
     status = look_until(observer, lambda status: status.metrics.step == 7)
     assert ("not trained on" in status.finding(Cause.COMPUTE).fix) != repeats_work
+
+
+def test_a_finding_names_the_host_of_the_worker_at_fault(job: Job) -> None:
+    joining = [job.start(job.join, f"w{n}", workers=3, host=f"h{n + 5}") for n in range(3)]
+    *rings, lost = (each.result() for each in joining)
+    job.step([*rings, lost])
+    crash(lost)
+    job.step(rings)
+    seen = look_until(Observer(job.coordinator.url, "default"), lambda s: s.findings)
+    assert seen.findings[0].text == "w2 evicted since step 1: its process is gone (on h7)"

@@ -11,6 +11,7 @@ import socket
 from typing import NamedTuple
 
 from ringsum.core.errors import SettingError
+from ringsum.core.warm import await_a_place
 
 DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
 """`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
@@ -58,6 +59,7 @@ class _Launcher(NamedTuple):
 
 def place(name: str | None = None, rank: int | None = None, workers: int | None = None) -> Place:
     """Completes what the script has said, and refuses sources that contradict one another."""
+    await_a_place()
     launcher = _innermost()
     if name is None and rank is None:
         name, rank = _get("RINGSUM_NAME"), _number("RINGSUM_RANK")

@@ -15,10 +15,11 @@ from ringsum.launch import rules
 from ringsum.launch.board import Board
 from ringsum.launch.crew import Crew
 from ringsum.launch.delegate import Delegate
+from ringsum.launch.health import HealthCheck
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.meeting import MeetingPlace
 from ringsum.launch.process import Output, Process, kill_together
-from ringsum.launch.reasons import Cause, Fate
+from ringsum.launch.reasons import Cause, Fate, Health
 from ringsum.launch.roster import (
     CLOSING,
     ENDED,
@@ -35,6 +36,7 @@ from ringsum.launch.roster import (
 )
 from ringsum.launch.supervisor import Supervisor
 from ringsum.launch.variables import OF_A_PLACE, Layout
+from ringsum.launch.warm import WarmWorkers
 
 _TICK_SECONDS = 0.1
 _SPEAKERS = 5
@@ -59,13 +61,15 @@ class Agent:
         grace: float,
         supervisor: Supervisor,
         output: Output,
+        health_check: str = "",
+        warms_up: bool = False,
     ) -> None:
         if not shutil.which(command[0]):
             raise Error(f"cannot start `{command[0]}`: there is no such program on {host}")
         self._command, self._layout, self._terms = layout.command(command), layout, terms
         self._board, self._name, self._grace = board, new_agent(host), grace
         self._supervisor, self._output = supervisor, output
-        self._meeting = MeetingPlace(board)
+        self._meeting, self._indices = MeetingPlace(board), range(layout.workers)
         self._seat = Seat()
         self._crew: Crew | None = None
         self._has_given_up = False
@@ -76,6 +80,10 @@ class Agent:
         self._not_stranded_at = time.monotonic()
         self._stuck_ticks = 0
         self._news_of, self._last_news = "", 0
+        env, check = {**os.environ, "RINGSUM_HOST": host}, ["sh", "-c", health_check]
+        process = Process(supervisor, "health", check, env, output) if health_check else None
+        self._check, self._warms_up = HealthCheck(process, self._say), warms_up
+        self._warm: WarmWorkers | None = None
 
     def leave(self, number: int = 0) -> None:
         """Drains this host, for a signal or an order. A signal's handler may call it."""
@@ -138,6 +146,7 @@ class Agent:
             self._stand_up()
             self._seat = seat
             if at is not None and roster.phase == RUNNING and self._left_at is None:
+                self._check.stop()
                 self._crew = self._muster(roster, at)
                 self._crew.start()
         self._seat = seat
@@ -146,6 +155,30 @@ class Agent:
             crew.progress.opened = max(crew.progress.opened, roster.opened or 0)
             if not crew.is_done:
                 self._tend(crew, roster)
+                if crew.is_done and (crew.is_lost or crew.failure):
+                    self._check.doubt()
+        if not self._crew or self._check.health:
+            self._prepare(roster)
+
+    def _prepare(self, roster: Roster) -> None:
+        """For a place, while this host has no workers."""
+        may_be_seated = roster.admits(self._name, self._terms.claim) and not self._is_out
+        is_wanted = may_be_seated and roster.phase == RUNNING and not roster.is_whole
+        if self._warm and not (is_wanted and self._warm.generation == roster.generation):
+            self._warm.stop()
+            self._warm = None
+        if self._warm:
+            self._warm.tend(self._say)
+        elif self._warms_up and is_wanted and not self._check.health:
+            self._check.stop()
+            places = [self._layout.unplaced(n, self._supervisor.directory) for n in self._indices]
+            self._warm = WarmWorkers(self._processes(roster, places), roster.generation)
+        elif may_be_seated:
+            self._check.tend()
+
+    @property
+    def _is_out(self) -> bool:
+        return self._has_given_up or self._left_at is not None
 
     def _tend(self, crew: Crew, roster: Roster) -> None:
         now = self._busy_at = time.monotonic()
@@ -161,6 +194,8 @@ class Agent:
             crew.abandon()
         elif is_told_to_go or roster.phase in STOPS:
             crew.ask_to_stop(self._grace, spares_savers=not is_told_to_go)
+        if self._name in roster.hurried:
+            crew.dismiss(0)
         crew.tend()
         if crew.has_quit_on_a_warning:
             self._leave(Cause.WARNING)
@@ -194,7 +229,7 @@ class Agent:
         limit = time.monotonic() - seconds
         return [worker for worker, since in self._idle_since.items() if since < limit]
 
-    def _muster(self, roster: Roster, at: int) -> Crew:
+    def _processes(self, roster: Roster, places: list[dict[str, str]]) -> list[Process]:
         layout, board, folder = self._layout, self._board, self._supervisor.directory
         env = {key: value for key, value in os.environ.items() if key not in OF_A_PLACE}
         env |= layout.shared(folder, roster.size) | self._meeting.variables(roster.master)
@@ -203,23 +238,31 @@ class Agent:
             "RINGSUM_JOB": board.job,
             "RINGSUM_HOST": host_of(self._name),
             "RINGSUM_GENERATION": str(roster.generation),
-            "RINGSUM_RESTART_COUNT": str(self._seat.restart_count),
-            "RINGSUM_STANDS_IN": str(int(self._seat.stands_in)),
-            "GROUP_RANK": str(at),
             "GROUP_WORLD_SIZE": str(roster.size),
             "TORCHELASTIC_RUN_ID": board.job,
-            "TORCHELASTIC_RESTART_COUNT": str(self._seat.restart_count),
             "TORCHELASTIC_MAX_RESTARTS": str(self._terms.restarts),
         }
         # Generations of two Slurm jobs are not compared, so only agents know that the last is over.
         others = [it.claim.allocation for it in roster.earlier if it.opened != 0]
         if others and others[-1] != self._terms.claim.allocation:
             env["_RINGSUM_FOLLOWS"] = str(launch_id(others[-1]))
-        workers = [
-            Process(self._supervisor, own[WORKER], self._command, env | own, self._output)
-            for own in (layout.own(at, index) for index in range(layout.workers))
-        ]
-        crew = Crew(workers, folder, self._say)
+        supervisor, command, output = self._supervisor, self._command, self._output
+        return [Process(supervisor, own[WORKER], command, env | own, output) for own in places]
+
+    def _muster(self, roster: Roster, at: int) -> Crew:
+        seated = {
+            "RINGSUM_RESTART_COUNT": str(self._seat.restart_count),
+            "TORCHELASTIC_RESTART_COUNT": str(self._seat.restart_count),
+            "RINGSUM_STANDS_IN": str(int(self._seat.stands_in)),
+            "GROUP_RANK": str(at),
+        }
+        workers = self._processes(roster, [seated | self._layout.own(at, n) for n in self._indices])
+        warm, self._warm = self._warm, None
+        if warm and warm.generation == roster.generation:
+            warm.take(workers)
+        elif warm:
+            warm.stop()
+        crew = Crew(workers, self._supervisor.directory, self._say)
         crew.is_all_of_the_job, crew.forgives_after = False, rules.FORGIVES_AFTER_SECONDS
         crew.grace, crew.knows_the_past = self._grace, roster.opened is not None
         crew.progress.opened, crew.after = roster.opened or 0, self._terms.after
@@ -233,6 +276,7 @@ class Agent:
             kill_together(crew.workers)
             kill_strays(self._supervisor.directory)
             shutil.rmtree(self._supervisor.directory / "state", ignore_errors=True)
+            self._check.doubt()
         self._crew, self._idle_since = None, {}
 
     @property
@@ -246,7 +290,8 @@ class Agent:
             self._terms.hosts,
             self._meeting.address,
             leaves=Cause.NONE if self._has_done_its_part else self._leaves,
-            has_given_up=self._has_given_up or self._left_at is not None,
+            has_given_up=self._is_out,
+            health=self._check.health,
             ticket=self._seat.ticket,
             fate=Fate.STOPPED,
         )
@@ -255,8 +300,11 @@ class Agent:
         is_stuck = self._stuck_ticks * _TICK_SECONDS > _STUCK_AFTER_SECONDS
         # A scheduler's signal may have come to a worker first.
         is_excused = self._leaves in (Cause.SIGNAL, Cause.WARNING)
+        fate = Fate.STOPPED if is_excused and crew.fate == Fate.FAILED else crew.fate
+        # The next generation is chosen once all are done, and must know whether this host is well.
+        is_checking = self._check.health == Health.UNKNOWN and not self._is_out
         return report._replace(
-            fate=Fate.STOPPED if is_excused and crew.fate == Fate.FAILED else crew.fate,
+            fate=Fate.WORKING if is_checking else fate,
             failure=0 if is_excused else crew.failure,
             is_whole=crew.is_whole,
             is_lost=crew.is_lost,

@@ -91,6 +91,8 @@ class Delegate:
         except (ConnectionError, PermissionError) as error:
             # Others could not answer either, so their time starts again.
             is_busy, self.trouble, self._since_roll = False, str(error), 0.0
+            # It may come back empty, and be given an older roster whose next roll is our last.
+            self._filed = self._filed and self._filed._replace(roll=0)
             if isinstance(error, PermissionError) and not self.roster:
                 self.error = SettingError(self.trouble)
         return is_busy

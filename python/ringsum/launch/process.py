@@ -8,6 +8,7 @@ from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
 from ringsum.core.launchers import START
+from ringsum.core.warm import WARM, give_a_place
 from ringsum.launch.supervisor import Child, Supervisor
 
 Output = Callable[[str, str, bool], None]
@@ -37,6 +38,7 @@ class Process:
         self.started_at = 0.0
         self._supervisor = supervisor
         self._on_line = partial(output, name)
+        self._warm: Process | None = None
         self._child: Child | None = None
         self._early_warnings: list[int] | None = None
         """Those that come while a run is being started."""
@@ -61,12 +63,24 @@ class Process:
             raise RuntimeError(f"{self.name} is already running")
         env = {**self.env, **(extra_env or {}), START: secrets.token_hex(8)}
         self._early_warnings = warnings = list[int]()
-        with self.on_its_host():
-            self._child = self._supervisor.spawn(self.command, env, self._on_line)
+        warm, self._warm = self._warm, None
+        if warm and warm.running:
+            give_a_place(warm.env[WARM], {k: v for k, v in env.items() if warm.env.get(k) != v})
+            self._child, warm._on_line = warm._child, self._on_line
+        else:
+            with self.on_its_host():
+                self._child = self._supervisor.spawn(self.command, env, self._relay)
         self._early_warnings = None
         for number in warnings:
             self.warn(number)
         self.starts, self.started_at = self.starts + 1, time.monotonic()
+
+    def inherit(self, warm: "Process") -> None:
+        """Has the next run go on from one that waits for its place."""
+        self._warm = warm
+
+    def _relay(self, line: str, is_error: bool) -> None:
+        self._on_line(line, is_error)
 
     def kill(self) -> None:
         """Sends SIGKILL, and returns once the process is gone."""

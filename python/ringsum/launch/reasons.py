@@ -35,6 +35,14 @@ class Cause(str, Enum):
     """A worker has quit on a warning of a time limit, which holds for all hosts."""
 
 
+class Health(str, Enum):
+    """What `--health-check` says of a host. One that is not well takes no place."""
+
+    WELL = ""
+    UNKNOWN = "being checked"
+    SICK = "fails its health check"
+
+
 class After(str, Enum):
     """Whose script must run to its end after a `Job`, for the launch to succeed."""
 

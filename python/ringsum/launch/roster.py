@@ -1,11 +1,12 @@
 """What a job's agents share through its store: one roster, and a report from each agent."""
 
 import secrets
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from ringsum.launch.identity import Claim, Outcome, jobs_opened
-from ringsum.launch.reasons import After, Cause, Fate, Result, exit_code
+from ringsum.launch.reasons import After, Cause, Fate, Health, Result, exit_code
 
 GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
 """Before a generation; in it; once it has its result, and some workers still run; afterwards."""
@@ -70,6 +71,7 @@ class Report(NamedTuple):
     """For some time, its workers have only waited for a ring, though the store has answered."""
     has_a_newcomer: bool = False
     """One of those has yet to be in any ring."""
+    health: Health = Health.WELL
 
     @classmethod
     def read(cls, row: list[Any]) -> "Report":
@@ -133,6 +135,11 @@ class Roster:
     returned: list[str] = field(default_factory=list)
     draining: list[str] = field(default_factory=list)
     """All that were ordered out of this launch. A stalled one learns of that when it wakes."""
+    hurried: list[str] = field(default_factory=list)
+    """Those of them whose workers are to be killed at once."""
+    resized_to: int = 0
+    """How many hosts `ringsum resize` has asked for."""
+    per_host: int = 1
     idle: list[str] = field(default_factory=list)
     """The workers without which the ring goes on."""
     generation: int = -1
@@ -244,6 +251,9 @@ class Roster:
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)
+
+    def workers_at(self, seats: Iterable[int]) -> set[str]:
+        return {f"w{at * self.per_host + n}" for at in seats for n in range(self.per_host)}
 
     def tell(self, line: str) -> None:
         """Every agent prints it."""

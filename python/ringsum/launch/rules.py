@@ -11,6 +11,7 @@ The rules go by the `reasons` that agents state. A worker's code is only passed 
 """
 
 import copy
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
@@ -25,6 +26,7 @@ from ringsum.launch.reasons import (
     After,
     Cause,
     Fate,
+    Health,
     Result,
     is_past_a_job,
     succeeds_without,
@@ -102,7 +104,11 @@ class _Decision:
         return roster
 
     def _go_on(self, own: list[Report], is_answered: bool) -> None:
-        roster, self.wanted = self.roster, max(report.hosts for report in own)
+        roster = self.roster
+        self.wanted = roster.resized_to or max(report.hosts for report in own)
+        self.most = roster.resized_to or math.inf
+        self.least = min(self.terms.min_hosts, self.wanted)
+        roster.per_host = self.terms.per_host
         self._keep_statements()
         if roster.phase == GATHERING:
             self._gather(is_answered)
@@ -168,11 +174,7 @@ class _Decision:
 
     def _are_stepping(self, seats: Iterable[int]) -> bool:
         members = self.sight.stepping()
-        return members is None or members >= self._workers(seats)
-
-    def _workers(self, seats: Iterable[int]) -> set[str]:
-        each = range(self.terms.per_host)
-        return {f"w{at * len(each) + n}" for at in seats for n in each}
+        return members is None or members >= self.roster.workers_at(seats)
 
     def _is_abandoned(self, own: list[Report]) -> bool:
         """All of the last launch were killed, and these agents have come since."""
@@ -210,10 +212,10 @@ class _Decision:
     def _has_ended(self, seat: Seat) -> bool:
         return seat.agent not in self.present or self._report(seat).is_done
 
-    def _fit(self, agents: Iterable[str]) -> list[str]:
+    def _fit(self, agents: Iterable[str], health: Health = Health.WELL) -> list[str]:
         barred = {*self.roster.waiting, *self.roster.draining}
         reports = ((agent, self.reports[agent]) for agent in agents if agent not in barred)
-        return [agent for agent, report in reports if not (report.leaves or report.has_given_up)]
+        return [a for a, r in reports if r.health == health and not (r.leaves or r.has_given_up)]
 
     # ---- What has been stated
 
@@ -261,11 +263,13 @@ class _Decision:
         roster = self.roster
         ends = [it.result for it in roster.earlier if it.has_run(roster.claim.command)]
         has_succeeded = ends[-1:] == [Result.SUCCEEDED]
-        return max(self.terms.min_hosts, (wanted // 2 + 1) * (has_succeeded and not roster.size))
+        least = min(self.terms.min_hosts, wanted)
+        return max(least, (wanted // 2 + 1) * (has_succeeded and not roster.size))
 
     def _gather(self, is_answered: bool) -> None:
         fit, least = self._fit(self.roster.present), self._least_hosts(self.wanted)
-        has_waited = self.sight.since_epoch > self.terms.wait
+        is_checking = bool(self._fit(self.roster.present, Health.UNKNOWN))
+        has_waited = self.sight.since_epoch > self.terms.wait and not is_checking
         if is_answered and (len(fit) >= self.wanted or (len(fit) >= least and has_waited)):
             self._start(fit)
         elif self.sight.since_epoch > self.terms.wait + GIVES_UP_AFTER_SECONDS:
@@ -303,10 +307,9 @@ class _Decision:
         failed = [report for report in staying if report.failure or report.is_lost]
         succeeded = [report for report in staying if report.fate == Fate.FINISHED]
         # Without restarts, spares are held back until the script comes to its next job.
-        is_fillable = not self.terms.restarts and 0 < roster.size - len(seats) <= len(
-            self._spares()
-        )
-        is_short = len(seats) < roster.size and not is_fillable
+        vacant = min(roster.size, self.most) - len(seats)
+        is_fillable = not self.terms.restarts and 0 < vacant <= len(self._spares())
+        is_short = vacant > 0 and not is_fillable
         is_short |= any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
         is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
@@ -333,9 +336,11 @@ class _Decision:
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
             newcomers = _hosts(self._fit(roster.spares))
             self._enter(CHANGING, f"the job grows by {newcomers}, so all workers get SIGTERM")
+        elif len(seats) > self.most and not succeeded and roster.is_whole:
+            self._enter(CHANGING, "the job shrinks, so all workers get SIGTERM")
 
     def _has_enough(self) -> bool:
-        return len(self._fit(self.roster.present)) >= self.terms.min_hosts
+        return len(self._fit(self.roster.present)) >= self.least
 
     def _needs_a_resume(self) -> bool:
         """A ring waits for lost members that might be going on without it. Only agents know that
@@ -367,8 +372,8 @@ class _Decision:
         for at, seat in enumerate(seats):
             seat = self._vacated(at, seat, has_a_spare=bool(spares))
             if seat.is_missed and (members := self.sight.stepping()):
-                seat = seat._replace(is_missed=bool(members & self._workers([at])))
-            if spares and not seat.agent:
+                seat = seat._replace(is_missed=bool(members & self.roster.workers_at([at])))
+            if spares and not seat.agent and at < self.most:
                 spares.remove(spare := min(spares, key=lambda it: host_of(it) != seat.last_host))
                 count = max(seat.restart_count, roster.restart_count) + 1
                 seat = seat._replace(agent=spare, ticket=roster.serial + 1, restart_count=count)
@@ -378,6 +383,7 @@ class _Decision:
                 roster.tell(f"{host_of(spare)} {place}")
             seats[at] = seat
         self._relieve(seats, len({*spares} - {*roster.benched}))
+        self._shrink(seats)
         if seats != roster.seats:
             roster.seats, roster.idle_rolls = seats, 0
 
@@ -399,7 +405,7 @@ class _Decision:
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
             return free._replace(owed=report.failure)
-        if is_silent and has_a_spare and not self._are_stepping([at]):
+        if is_silent and (has_a_spare or at >= self.most) and not self._are_stepping([at]):
             return free._replace(owed=_FAILED)
         return seat
 
@@ -407,7 +413,7 @@ class _Decision:
         """Hosts with a worker that does no work give way to so many spares with no such record."""
         roster = self.roster
         if (members := self.sight.stepping()) is not None:
-            workers = self._workers(range(len(seats)))
+            workers = self.roster.workers_at(range(len(seats)))
             idle = sorted(workers - (members - self.sight.skipped))
             # A script may name its workers itself.
             roster.idle = idle if members and members <= workers else []
@@ -418,6 +424,17 @@ class _Decision:
             seats[at] = seats[at]._replace(is_relieved=True)
             roster.benched = [*roster.benched, seats[at].agent]
             roster.tell(f"a worker of {host_of(seats[at].agent)} does no work, and a spare is free")
+
+    def _shrink(self, seats: list[Seat]) -> None:
+        """The last seats go. A `Job` pauses if half its workers leave at once, so fewer do."""
+        while len(seats) > self.most and not seats[-1].agent:
+            seats.pop()
+        taken = [at for at, seat in enumerate(seats) if seat.agent]
+        if is_past_a_job(self.roster.stage) or any(seat.is_relieved for seat in seats):
+            return
+        wave = taken[::-1][: max(1, (len(taken) - 1) // 2)]
+        for at in (at for at in wave if at >= self.most):
+            seats[at] = seats[at]._replace(is_relieved=True)
 
     # ---- When all its workers have ended
 
@@ -430,7 +447,7 @@ class _Decision:
             self._fail(failure, "a worker failed after the last checkpoint")
         elif is_past and not self._owing():
             if lost := self._unfinished():
-                roster.tell(succeeds_without(self._workers(lost)))
+                roster.tell(succeeds_without(self.roster.workers_at(lost)))
             self._end(Result.SUCCEEDED)
         elif roster.phase == CLOSING and not is_past and (not causes or self._has_enough()):
             codes = {seat: self._final_code(seat) for seat in roster.seats}
@@ -469,7 +486,7 @@ class _Decision:
         failure = _worst(self._report(it).failure if it.agent else it.failure for it in owing)
         self._forgive()
         may_restart = roster.failures < terms.restarts and failure != BROKEN
-        if may_restart and len(fit) >= terms.min_hosts:
+        if may_restart and len(fit) >= self.least:
             roster.failures += 1
             roster.restart_count += 1  # That tells the `Job` to stay finished.
             roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
@@ -529,7 +546,7 @@ class _Decision:
             self.roster.failures, self.roster.suspects = 0, []
 
     def _start_again(self, reports: list[Report], causes: Set[Cause]) -> None:
-        roster, least, fit = self.roster, self.terms.min_hosts, self._fit(self.roster.present)
+        roster, least, fit = self.roster, self.least, self._fit(self.roster.present)
         if self._has_enough():
             self._start(fit)
         elif causes:

@@ -1,6 +1,7 @@
 """What a launcher tells its workers: ringsum's variables, and all that torchrun would set."""
 
 import os
+import secrets
 import sys
 from collections.abc import Sequence
 from enum import Enum
@@ -8,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ringsum.core.reporting import REPORTS, WORKER
+from ringsum.core.warm import WARM
 from ringsum.launch import replica, scratch
 
 OF_A_PLACE = ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS", "RINGSUM_REPLICA")
@@ -69,3 +71,9 @@ class Layout(NamedTuple):
             env |= {"RINGSUM_NAME": f"w{rank}", "RINGSUM_RANK": str(rank)}
             env |= {"RINGSUM_REPLICA": str(rank)} if self.processes else {}
         return env
+
+    def unplaced(self, index: int, folder: Path) -> dict[str, str]:
+        """For a warm spare's worker. A script that reads its rank too early must fail at that."""
+        env = dict.fromkeys(("RANK", "RINGSUM_RANK", "GROUP_RANK"), "unknown-in-a-warm-spare")
+        env |= {WORKER: f"spare{index}", "LOCAL_RANK": str(index), "RINGSUM_RESTART_COUNT": "1"}
+        return env | {WARM: str(folder / f"place-{secrets.token_hex(8)}")}

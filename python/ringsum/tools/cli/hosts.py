@@ -1,4 +1,4 @@
-"""`ringsum hosts` and `ringsum drain`: a fleet's hosts, as its agents list them."""
+"""`ringsum hosts`, `drain` and `resize`: a fleet's hosts, as its agents list them."""
 
 import os
 import time
@@ -11,11 +11,15 @@ import typer
 from ringsum.core.errors import Error
 from ringsum.core.names import some_of
 from ringsum.launch.board import Board, default_job
-from ringsum.launch.roster import ENDED, RUNNING, Roster, host_of
+from ringsum.launch.reasons import Health
+from ringsum.launch.roster import ENDED, RUNNING, Report, Roster, host_of
 from ringsum.tools.cli import local_jobs, options
+from ringsum.tools.cli.status import find
+from ringsum.tools.watch import Observer
 
 _LOOK_EVERY_SECONDS = 0.5
 _HELD = 76
+_GONE_SECONDS = 60.0
 _ANSWER_SECONDS = 3.0
 _SECONDS_A_WRITE = 5.0
 """Nothing compacts etcd, and this command may be run in a loop for weeks."""
@@ -31,20 +35,33 @@ Result = Annotated[
 
 
 def hosts(
-    coordinator: options.Coordinator = None, job: options.JobName = None, result: Result = False
+    coordinator: options.Coordinator = None,
+    job: options.JobName = None,
+    result: Result = False,
+    gone: Annotated[
+        str,
+        typer.Option(
+            help="Your word that these hosts, such as h[5-8], are dead and not just cut off. The "
+            "others then go on at once, though they are no majority."
+        ),
+    ] = "",
 ) -> None:
     """Show which hosts train, which are spares, and what has happened to them.
 
     Once the job has ended, the exit code is the job's.
     """
-    roster = _roster(board := find_board(coordinator, job))
-    silent = _call_the_roll(board, roster)
+    board = find_board(coordinator, job)
+    if gone:
+        return _say_gone(board, find(coordinator, job), options.host_names(gone, "--gone"))
+    silent, reports = _call_the_roll(board, roster := _roster(board)), board.reports(roster)
     typer.echo(f"job {board.job}: {roster.phase}, in generation {max(0, roster.generation)}")
     for at, seat in enumerate(roster.seats):
         is_silent = seat.agent in silent or (seat.agent and seat.agent not in roster.present)
-        typer.echo(f"{at:>7}  {host_of(seat.agent) or '(free)'}{' (silent)' if is_silent else ''}")
+        host = f"{host_of(seat.agent) or '(free)'}{' (silent)' if is_silent else ''}"
+        typer.echo(f"{at:>7}  {host}  {some_of(roster.workers_at([at]))}")
     for agent in roster.spares:
-        typer.echo(f"  spare  {host_of(agent)}{' (silent)' if agent in silent else ''}")
+        kind, why = _standing(agent, reports.get(agent), roster)
+        typer.echo(f"{kind:>7}  {host_of(agent)}{' (silent)' if agent in silent else ''}{why}")
     for agent in roster.waiting:
         typer.echo(f"  waits  {host_of(agent)}, for another launch")
     for _, line in roster.news:
@@ -58,10 +75,61 @@ def hosts(
     raise typer.Exit(_HELD if ends[-1].is_held else ends[-1].code)
 
 
-def drain(
-    host: Annotated[str, typer.Argument(help="As `ringsum hosts` names it.")],
+def _standing(agent: str, report: Report | None, roster: Roster) -> tuple[str, str]:
+    """Of a host without a seat."""
+    if agent in roster.draining or (report and report.leaves):
+        return "leaves", ""
+    if report and report.has_given_up:
+        return "failed", ", and takes no place until its agent is restarted"
+    if report and report.health:
+        return "unfit", f": {Health(report.health).value}"
+    if agent in roster.benched:
+        return "failed", ", and takes a place only if no spare is left"
+    return "spare", ""
+
+
+def _say_gone(board: Board, observer: Observer, hosts: list[str]) -> None:
+    is_done, words = observer.say_gone(hosts, _GONE_SECONDS)
+    if not is_done:
+        raise Error(f"job {board.job} cannot go on without {some_of(hosts)}: {words}")
+    while roster := board.roster():  # An agent that was only stalled must not come back.
+        known = {*roster.present, *(seat.agent for seat in roster.seats)}
+        if board.replace(_draining(roster, [it for it in known if host_of(it) in hosts], now=True)):
+            break
+    typer.echo(words)
+
+
+def _draining(roster: Roster, agents: list[str], *, now: bool) -> Roster:
+    """It calls the roll, since one of them may be a spare that has died."""
+    draining, hurried = roster.draining + agents, roster.hurried + agents * now
+    return replace(roster, draining=draining, hurried=hurried, roll=roster.roll + 1)
+
+
+def resize(
+    hosts: Annotated[int, typer.Argument(min=1, help="How many hosts are to train.")],
     coordinator: options.Coordinator = None,
     job: options.JobName = None,
+) -> None:
+    """Change how many hosts train, for the rest of this launch.
+
+    Spares join, and so do hosts that come later. Or the last hosts leave, and become spares. In
+    lockstep all workers get SIGTERM, and start again. `ringsum hosts` shows how far it has come.
+    """
+    board = find_board(coordinator, job)
+    while True:
+        roster = replace(_running(board), resized_to=hosts)
+        roster.tell(f"`ringsum resize` has asked for {hosts} hosts")
+        if board.replace(roster):
+            return typer.echo(f"job {board.job} has {len(roster.present)} hosts, and wants {hosts}")
+
+
+def drain(
+    host: Annotated[str, typer.Argument(help="As `ringsum hosts` names it, or a worker of it.")],
+    coordinator: options.Coordinator = None,
+    job: options.JobName = None,
+    now: Annotated[
+        bool, typer.Option("--now", help="Kill its workers, as if they hang. Their residuals go.")
+    ] = False,
 ) -> None:
     """Take a host out of a running job, and wait until it has left.
 
@@ -70,14 +138,13 @@ def drain(
     """
     board, agents = find_board(coordinator, job), list[str]()
     while not agents:
-        if (roster := _roster(board)).phase == ENDED:
-            raise Error(f"job {board.job} is not running: {roster.news[-1][1]}")
+        roster = _running(board)
+        for at, seat in enumerate(roster.seats) if host not in map(host_of, roster.present) else ():
+            host = host_of(seat.agent) if seat.agent and host in roster.workers_at([at]) else host
         if not (found := [agent for agent in roster.present if host_of(agent) == host]):
             known = some_of(map(host_of, roster.present))
             raise Error(f"job {board.job} has no host {host}. Its hosts are {known}")
-        # It may be a spare that has died.
-        asked = replace(roster, draining=roster.draining + found, roll=roster.roll + 1)
-        agents = found if board.replace(asked) else []
+        agents = found if board.replace(_draining(roster, found, now=now)) else []
     while (roster := _roster(board)).phase != ENDED and {*agents} & {*roster.present}:
         time.sleep(_LOOK_EVERY_SECONDS)
     seated = [agent for agent in agents if roster.seat_of(agent) is not None]
@@ -111,6 +178,12 @@ def find_board(coordinator: str | None, job: str | None) -> Board:
     if env := local_jobs.find(coordinator, job, of_workers=False):
         return Board(*(env[key] for key in local_jobs.VARIABLES))
     return Board(coordinator or "", job or default_job())
+
+
+def _running(board: Board) -> Roster:
+    if (roster := _roster(board)).phase == ENDED:
+        raise Error(f"job {board.job} is not running: {roster.news[-1][1]}")
+    return roster
 
 
 def _roster(board: Board) -> Roster:

@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from ringsum.core.launchers import job_name
+from ringsum.core.names import expand
 from ringsum.lab import Queue, StoreKind, parse_rate
 from ringsum.tools.watch import Observer
 
@@ -102,3 +103,10 @@ HostQueue = Annotated[
 Mtu = Annotated[
     int, typer.Option(min=576, max=65535, help="The largest packet.", rich_help_panel=_NETWORK)
 ]
+
+
+def host_names(names: str, option: str) -> list[str]:
+    try:
+        return [*expand(names)]
+    except ValueError as error:
+        raise typer.BadParameter(f"{option} {error}. Write them as in a,n[1-8]") from None

@@ -9,6 +9,7 @@ import time
 import zlib
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from typing import Annotated, Any
 
 import typer
@@ -16,7 +17,7 @@ import typer
 from ringsum import _core
 from ringsum.core.errors import LOST, SettingError
 from ringsum.core.launchers import is_restart
-from ringsum.core.names import expand, some_of
+from ringsum.core.names import some_of
 from ringsum.lab import Fleet, StoreKind
 from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
@@ -33,7 +34,8 @@ _ECHO_SECONDS = 1.0
 _FLEET_RESTARTS = 3
 _TIDIES = "_RINGSUM_TIDIES"
 """Has workers also remove other launchers' leftovers. From the lab, all would look dead."""
-_OF_A_FLEET = ("per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch")
+_OF_A_FLEET = ["per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch"]
+_OF_A_FLEET += ["health_check", "warm_spares"]
 
 
 def _fleet(words: str, **more: Any) -> Any:
@@ -109,6 +111,15 @@ def run(
             envvar="RINGSUM_LAUNCH",
         ),
     ] = "",
+    health_check: Annotated[
+        str, _fleet("A shell command that must succeed before this host takes a place.")
+    ] = "",
+    # Gains the script's start-up when a spare takes a place. Off since the script then runs before
+    # it has a rank, and holds the spare's memory. Turn it on if it needs no rank before its job.
+    # See journal/spares-checks-and-sizes.md.
+    warm_spares: Annotated[
+        bool, _fleet("A spare runs the script as far as its job, and waits there for a place.")
+    ] = False,
 ) -> None:
     """Run a job on this machine: ringsum run -n 8 -- python train.py
 
@@ -139,6 +150,8 @@ def run(
             )
         if (min_hosts or 0) > hosts:
             raise typer.BadParameter("--min-hosts cannot be more than --hosts")
+        if warm_spares and processes:
+            raise typer.BadParameter("--warm-spares does not go with --processes")
         layout = Layout(per_host, processes, group or Group.JOB)
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
@@ -153,19 +166,14 @@ def run(
             wait=wait,
             lost_after=lost_after,
             claim=Claim(shape, launch, f"{digest:08x}", allocation, step, this_boot()),
-            names=_expected(names),
+            names=frozenset(options.host_names(names, "--names")),
             is_requeued=is_restart(),
             after=after,
         )
-        name = host or socket.gethostname()
-        raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))
-
-
-def _expected(names: str) -> frozenset[str]:
-    try:
-        return frozenset(expand(names))
-    except ValueError as error:
-        raise typer.BadParameter(f"--names {error}. Write them as in a,n[1-8]") from None
+        host = host or socket.gethostname()
+        agent = partial(Agent, command, layout, terms, host=host, grace=grace, output=printer)
+        agent = partial(agent, health_check=health_check, warms_up=warm_spares)
+        raise typer.Exit(_run_an_agent(agent))
 
 
 def _run_here(
@@ -215,9 +223,7 @@ def _run_here(
         return 128 + heard[0][0] if heard else code
 
 
-def _run_an_agent(
-    command: list[str], layout: Layout, terms: Terms, host: str, grace: float, printer: Printer
-) -> int:
+def _run_an_agent(make: Callable[..., Agent]) -> int:
     if not (url := os.environ.get("RINGSUM_COORDINATOR")):
         raise SettingError(
             "--hosts needs RINGSUM_COORDINATOR, the store at which the hosts meet. Start one with "
@@ -226,16 +232,7 @@ def _run_an_agent(
     board = Board(url, os.environ.get("RINGSUM_JOB") or default_job())
     raise_descriptor_limit()
     with closing(Supervisor()) as supervisor:
-        agent = Agent(
-            command,
-            layout,
-            terms,
-            board=board,
-            host=host,
-            grace=grace,
-            supervisor=supervisor,
-            output=printer,
-        )
+        agent = make(board=board, supervisor=supervisor)
         # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
         _hear_signals(agent.leave, agent.warn, is_impatient=lambda number: number == signal.SIGINT)
         found_by = zip(local_jobs.VARIABLES, (url, board.job, board.secret), strict=True)

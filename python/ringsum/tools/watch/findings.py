@@ -5,6 +5,7 @@ import re
 import statistics
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from itertools import takewhile
 
 from ringsum.core.names import by_number, some_of
@@ -108,7 +109,17 @@ def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list
             "/metrics at its client addresses: set RINGSUM_ETCD_METRICS_PORT."
         )
         found.append(Finding(Cause.ROLLBACK, text, fix))
-    return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
+    found.sort(key=lambda finding: list(Cause).index(finding.cause))
+    return [_with_hosts(finding, ring) for finding in found]
+
+
+def _with_hosts(finding: Finding, ring: Ring) -> Finding:
+    """It is a host that an operator drains or mends."""
+    hosts = {worker.name: worker.host for worker in (*ring.absent, *ring.members)}
+    at_fault = {hosts[name] for name in finding.workers if name in hosts}
+    if not at_fault or len({*hosts.values()}) < 2:
+        return finding
+    return replace(finding, text=f"{finding.text} (on {some_of(at_fault)})")
 
 
 def is_idling(metrics: Metrics) -> bool:

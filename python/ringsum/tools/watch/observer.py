@@ -55,6 +55,10 @@ class Observer:
         """Whether it was done, and the job's words. None at `limit`, or `patience` of silence."""
         return self._core.order(id, what, limit, patience)
 
+    def say_gone(self, hosts: list[str], limit: float) -> tuple[bool, str]:
+        """Has the ring take those hosts for dead. Returns whether it has gone on, and its words."""
+        return self._core.say_gone([], hosts, limit)
+
     def look(self) -> Status:
         try:
             seen = json.loads(self._core.look())

@@ -1,0 +1,24 @@
+"""How a warm spare's script is told its place, which it lacks when it starts."""
+
+import json
+import os
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+WARM = "_RINGSUM_WARM"
+"""Names the file in which the variables of that place will appear."""
+_LOOK_EVERY_SECONDS = 0.05
+
+
+def give_a_place(path: str, variables: Mapping[str, str]) -> None:
+    (draft := Path(f"{path}.draft")).write_text(json.dumps(variables))
+    draft.rename(path)
+
+
+def await_a_place() -> None:
+    """Returns at once in any other process."""
+    if path := os.environ.get(WARM):
+        while not os.path.exists(path):
+            time.sleep(_LOOK_EVERY_SECONDS)
+        os.environ.update(json.loads(Path(path).read_text()) | {WARM: ""})

@@ -55,8 +55,10 @@ pub async fn find_job(
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let (launch, is_lockstep) = (config.launch, config.lockstep.is_some());
     let start = (!config.rejoins).then_some(config.start);
+    // Just before the wait would fail. One that comes later needs a copy of the model.
+    let starts_short_after = config.join_timeout / 4 * 3;
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random()).after(
-        Orders { launch, is_lockstep, start, ..orders::from_env()? },
+        Orders { launch, is_lockstep, start, starts_short_after, ..orders::from_env()? },
         finished::last_closed(config),
     );
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };

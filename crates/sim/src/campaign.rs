@@ -28,7 +28,7 @@ pub struct Family {
 
 impl Family {
     /// Each begins `offset` seeds after its first.
-    pub fn all(schedules: u64, transfers: u64, offset: u64) -> [Self; 9] {
+    pub fn all(schedules: u64, transfers: u64, offset: u64) -> [Self; 10] {
         let family = |name, first_seed: u64, schedules, run: fn(u64) -> bool| Self {
             name,
             first_seed: first_seed + offset,
@@ -36,6 +36,7 @@ impl Family {
             run: Box::new(run),
         };
         let ring = |seed| World::run(seed, None, Trace::Off).refused_schedules > 0;
+        let meeting = |seed| rendezvous::simulate(seed).refusals > 0;
         let sound = |seed| transfer::simulate(seed, Trace::Off).restarted_jobs > 0;
         let flawed = |seed| transfer::simulate_flawed(seed, Trace::Off).restarted_jobs > 0;
         [
@@ -47,7 +48,8 @@ impl Family {
             family("fleet", FIRST_FLEET_SEED, schedules, ring),
             family("transfer", 0, transfers, sound),
             family("transfer --flawed", 0, transfers, flawed),
-            family("rendezvous", 0, schedules, |seed| rendezvous::simulate(seed).refusals > 0),
+            family("rendezvous", 0, schedules, meeting),
+            family("short rendezvous", rendezvous::FIRST_SHORT_SEED, schedules, meeting),
         ]
     }
 }

@@ -26,6 +26,10 @@ const RECOVERY_BOUND: Duration = Duration::from_secs(20);
 /// From the last arrival, if nothing fails.
 const CALM_BOUND: Duration = Duration::from_millis(500);
 
+/// From this seed on, some workers never come, and the rest may begin without them after a while.
+pub const FIRST_SHORT_SEED: u64 = 1 << 32;
+const STARTS_SHORT_AFTER: Duration = Duration::from_secs(100);
+
 /// What a run reached.
 #[derive(Debug, Default)]
 pub struct Figures {
@@ -37,6 +41,7 @@ pub struct Figures {
     pub outwaited_silence: bool,
     pub found_its_name_spent: bool,
     pub outwaited_a_new_store: bool,
+    pub started_short: bool,
 }
 
 /// What has become of the run that the store holds at first.
@@ -102,6 +107,8 @@ struct World {
     quorum: Quorum,
     /// This worker was launched with other settings than the rest.
     misfit: Option<usize>,
+    /// So many of the first workers are not launched.
+    missing: usize,
     /// By name.
     processes: BTreeMap<usize, Process>,
     view: (u64, Option<Arc<View>>),
@@ -124,12 +131,18 @@ pub fn simulate(seed: u64) -> Figures {
     let misfit = (workers > 1 && rng.percent(10)).then(|| rng.within(0..=workers - 1));
     let faults = if misfit.is_some() { 0 } else { rng.within(0..=6) };
     let spread = rng.any_scale_up_to(Duration::from_secs(if misfit.is_some() { 5 } else { 60 }));
+    let missing = match seed >= FIRST_SHORT_SEED && misfit.is_none() {
+        true => rng.within(0..=workers - 1),
+        false => 0,
+    };
+    let min_workers = if missing > 0 { rng.within(1..=workers) } else { workers / 2 + 1 };
     let mut world = World {
         rng,
         now: Duration::ZERO,
         agenda: BTreeMap::new(),
-        quorum: Quorum::at_least(workers, workers / 2 + 1),
+        quorum: Quorum::at_least(workers, min_workers),
         misfit,
+        missing,
         processes: BTreeMap::new(),
         view: (0, None),
         host: (0, None),
@@ -150,13 +163,15 @@ pub fn simulate(seed: u64) -> Figures {
     if !world.note.closed.is_empty() && workers <= 12 {
         world.note.finish(START + seed % 4, ROUNDS);
     }
-    for happening in (0..workers).map(Happening::Start).chain((0..faults).map(|_| Happening::Fault))
+    for happening in
+        (missing..workers).map(Happening::Start).chain((0..faults).map(|_| Happening::Fault))
     {
         let delay = world.rng.up_to(spread);
         world.after(delay, happening);
     }
     let bound = if faults == 0 && misfit.is_none() { CALM_BOUND } else { RECOVERY_BOUND };
-    world.run(bound + world.time_to_judge());
+    let short = (STARTS_SHORT_AFTER + RECOVERY_BOUND) * u32::from(missing > 0);
+    world.run(bound + short + world.time_to_judge());
     world.figures
 }
 
@@ -166,6 +181,9 @@ impl World {
             self.now = time;
             let searching = self.processes.values().filter(|p| p.found.is_none()).count();
             let is_late = searching > 0 && time > self.calm_from + bound;
+            if is_late && !self.may_begin(self.quorum.workers - self.missing) {
+                return;
+            }
             promise!("recovery", !is_late, "{searching} workers still search at {time:?}");
             match happening {
                 Happening::Start(name) => self.start(name),
@@ -201,6 +219,13 @@ impl World {
                 Err(why) => promise!("recovery", self.misfit.is_some(), "refused: {why:?}"),
             }
         }
+    }
+
+    /// Fewer than all may be restarts that have come after their job's end.
+    fn may_begin(&self, founders: usize) -> bool {
+        let Quorum { workers, min_workers, .. } = self.quorum;
+        let is_most = self.missing > 0 && 2 * founders > workers && founders >= min_workers;
+        founders >= workers || (is_most && self.note.closed.is_empty())
     }
 
     fn after(&mut self, delay: Duration, happening: Happening) {
@@ -344,7 +369,8 @@ impl World {
         let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
         let generation = u64::from(earlier == Some(Earlier::Lost { is_requeued: true }));
         let launch = Launch { generation, ..Launch::default() };
-        let orders = Orders { launch, start: Some(START), ..Orders::default() };
+        let starts_short_after = if self.missing > 0 { STARTS_SHORT_AFTER } else { Duration::MAX };
+        let orders = Orders { launch, start: Some(START), starts_short_after, ..Orders::default() };
         let closed = matches!(earlier, Some(Earlier::Closing { .. }))
             .then_some(Closed { run: EARLIER_RUN, round: ROUNDS });
         let rendezvous =
@@ -487,8 +513,9 @@ impl World {
             Action::ReadNote => Event::Note(self.note.clone()),
             Action::ReadHost => Event::Host { version: host_version, host },
             Action::SwapView { version: seen, view } if seen == version => {
-                let is_whole = view.members.len() >= self.quorum.workers;
-                promise!("agreement", is_whole, "a job was bootstrapped without all its workers");
+                let founders = view.members.len();
+                promise!("agreement", self.may_begin(founders), "{founders} have begun the job");
+                self.figures.started_short |= founders < self.quorum.workers;
                 let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
                 let is_alive = match earlier {
                     Some(Earlier::Closing { until }) => self.now < until,

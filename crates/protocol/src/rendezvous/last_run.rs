@@ -131,6 +131,8 @@ pub struct Orders {
     pub start: Option<u64>,
     /// The [`Launch::id`] of another launch, which our launcher has seen end.
     pub follows: Option<u64>,
+    /// Once nobody has arrived for so long, a fixed `min_workers` lets most founders begin the job.
+    pub starts_short_after: Duration,
 }
 
 impl Default for Orders {
@@ -142,6 +144,7 @@ impl Default for Orders {
             predecessor: Predecessor::Unknown,
             start: None,
             follows: None,
+            starts_short_after: Duration::MAX,
         }
     }
 }
@@ -300,6 +303,13 @@ impl LastRun {
     /// It must stand for seven eighths of a wait, which is more than the ring's lease.
     fn challenge_lacks(&self, wait: Duration) -> Duration {
         (wait - wait / 8).saturating_sub(self.unanswered_for())
+    }
+
+    /// Whether workers of this launch have closed it. Others may then be restarts that come too late.
+    pub fn was_closed_by(&self, launch: Launch) -> bool {
+        let theirs = self.view.launch;
+        self.note.is_closing(&self.view)
+            && (theirs.id, theirs.generation) == (launch.id, launch.generation)
     }
 
     pub fn has_finished_without(&self, name: &str) -> bool {

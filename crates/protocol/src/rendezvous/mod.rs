@@ -385,10 +385,12 @@ impl Rendezvous {
         })
     }
 
-    /// A first launch cannot tell a new store from one that has lost a live run.
+    /// A first launch cannot tell a new store from one that has lost a live run. Nor can a later one
+    /// that lacks some workers, since those may be that run.
     fn doubt_of_a_new_store(&mut self, now: Duration) -> Option<String> {
         let Launch { generation, restarts, .. } = self.orders.launch;
-        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0))?;
+        let is_short = self.roster.len() < self.quorum.workers;
+        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0) || is_short)?;
         let waited = age.max(now - *self.unvouched_since.get_or_insert(now));
         let left = self.orders.replace_after.saturating_sub(waited);
         self.has_outwaited_the_store = left.is_zero() && waited >= SILENT_FOR;
@@ -484,14 +486,14 @@ impl Rendezvous {
         self.read_host()
     }
 
-    /// Bootstraps the job if the roster is full, and the last run has ended.
+    /// Bootstraps the job if enough have arrived, and the last run has ended.
     fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
         self.read_note(note);
         if self.last_run.as_ref().is_some_and(|last| last.has_spent_the_name(&self.orders)) {
             return Action::Finish(Err(Refusal::Finished));
         }
         self.orders.launch.restarts = self.orders.launch.restarts.max(self.roster.restarts);
-        if self.roster.len() < self.quorum.workers {
+        if self.roster.len() < self.quorum.workers && !self.may_start_short(now) {
             return self.wait_for_more(now);
         }
         if self.last_run.is_none() && now < self.doubts_store_until {
@@ -503,6 +505,15 @@ impl Rendezvous {
             return self.then(State::PreparingView(founders), Action::ReadView);
         }
         self.then(State::Challenging(founders), Action::Challenge)
+    }
+
+    /// More than half, so that those who are missing could not begin a run as well.
+    fn may_start_short(&self, now: Duration) -> bool {
+        let (present, Quorum { workers, .. }) = (self.roster.len(), self.quorum);
+        self.quorum.fixed_min().is_some_and(|least| present >= least.max(workers / 2 + 1))
+            && self.roster.conflict.is_none()
+            && self.roster.quiet_for(now) >= self.orders.starts_short_after
+            && !self.last_run.as_ref().is_some_and(|it| it.was_closed_by(self.orders.launch))
     }
 
     fn wait_in_doubt(&mut self, doubt: Doubt) -> Action {

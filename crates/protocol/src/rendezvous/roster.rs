@@ -65,6 +65,10 @@ impl Roster {
         self.conflict.is_some() && !self.may_be_a_restart && now >= self.arrival + AFTER_CONFLICT
     }
 
+    pub fn quiet_for(&self, now: Duration) -> Duration {
+        now - self.arrival
+    }
+
     /// Forgets those that have stopped enrolling, and any earlier bearer of the host's own name.
     pub fn drop_the_gone(&mut self, host: &Peer, enrol_every: Duration, now: Duration) {
         self.participants.retain(|name, (founder, enrolled)| {

@@ -442,7 +442,7 @@ impl<B: Backend> Worker<B> {
         if rank.is_some() {
             self.watch.numbering.enter_ring(view.start.step);
         }
-        self.watch.enter_ring(&view, warning, &mut self.outbox, now);
+        self.watch.enter_ring(&view, rank, warning, &mut self.outbox, now);
         self.stopwatch.enter_ring(rank.is_some(), now);
         self.settling.enter_ring();
         self.fetching.enter_ring(&self.consensus);

@@ -16,6 +16,9 @@ const REMIND_EVERY: Duration = Duration::from_secs(10);
 const WARN_OF_LATENESS_EVERY: Duration = Duration::from_secs(60);
 const ADVERTISE_EVERY: Duration = Duration::from_secs(5);
 const WRITE_OFFS_KEPT: usize = 4096;
+/// In a larger ring, only its first members and those outside it warn of an eviction.
+const MOST_THAT_ALL_WARN: usize = 32;
+const FIRST_THAT_WARN: usize = 2;
 const MOST_WRITE_OFFS_LOGGED: usize = 4;
 
 #[derive(Default)]
@@ -171,6 +174,7 @@ impl Watch {
     pub fn enter_ring(
         &mut self,
         view: &View,
+        rank: Option<usize>,
         warning: Option<&str>,
         outbox: &mut Outbox,
         now: Duration,
@@ -198,6 +202,8 @@ impl Watch {
         let is_known = last.is_some() && self.numbering.is_known();
         let since = if is_known { format!(" from step {step}") } else { String::new() };
         outbox.say(Level::Info, format!("ring {number} has {members} members{since}"));
+        let warns = members <= MOST_THAT_ALL_WARN || rank.is_none_or(|it| it < FIRST_THAT_WARN);
+        let level = if warns { Level::Warning } else { Level::Info };
         for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
             let names = some_of(&names);
             match reason {
@@ -205,7 +211,7 @@ impl Watch {
                     Level::Info,
                     format!("the ring goes on without {names}{since}, and inherits what they owe"),
                 ),
-                _ => outbox.say(Level::Warning, format!("{names} evicted{since}: {reason}")),
+                _ => outbox.say(level, format!("{names} evicted{since}: {reason}")),
             }
         }
 
@@ -283,7 +289,7 @@ mod tests {
         let since = [2, 3, 5].map(|number| {
             view.ring.number = number;
             let now = Duration::from_secs(number.into());
-            watch.enter_ring(&view, None, &mut Outbox::default(), now);
+            watch.enter_ring(&view, None, None, &mut Outbox::default(), now);
             watch.absent_since[&Incarnation(1)].as_secs()
         });
         assert_eq!(since, [2, 2, 5]);
@@ -295,7 +301,7 @@ mod tests {
         let mut view = bootstrap(&founders, Quorum::at_least(1, 1), 1);
         view.start.step = 95;
         let mut watch = Watch::default();
-        watch.enter_ring(&view, None, &mut Outbox::default(), Duration::ZERO);
+        watch.enter_ring(&view, None, None, &mut Outbox::default(), Duration::ZERO);
         let mut evict = |watch: &mut Watch, worker| {
             let (version, ended, reason) = (view.members[0].version, view.start, Reason::Silent);
             view.absent.push(Absentee {
@@ -308,7 +314,7 @@ mod tests {
             });
             view.ring.number += 1;
             let mut outbox = Outbox::default();
-            watch.enter_ring(&view, None, &mut outbox, Duration::ZERO);
+            watch.enter_ring(&view, None, None, &mut outbox, Duration::ZERO);
             let lines = std::iter::from_fn(|| outbox.pop()).filter_map(|output| match output {
                 Output::Log(_, line) => Some(line),
                 _ => None,

@@ -39,8 +39,26 @@ def test_a_min_workers_that_was_given_stays_as_the_job_grows(job: Job) -> None:
     rings = grow(job, job.found(2, min_workers=1), to=4, min_workers=1)
     job.step(rings)
     assert size_and_quorum(job) == (4, 1)
-    with pytest.raises(ringsum.JoinError, match="min_workers is not given here and 1 on"):
-        job.join("w4", workers=5)
+    with pytest.raises(ringsum.JoinError, match="min_workers is 3 here and 1 on"):
+        job.join("w4", workers=5, min_workers=3)
+    assert job.join("w4", workers=5).min_workers == 1
+
+
+def test_a_job_that_began_alone_outlives_its_second_worker(job: Job) -> None:
+    first, second = grow(job, job.found(1), to=2)
+    job.step([first, second])
+    crash(second)
+    job.step([first])
+
+
+def test_most_workers_begin_a_job_that_has_a_min_workers_and_the_last_comes_later(job: Job) -> None:
+    def join(index: int) -> ringsum.Ring:
+        return job.join(f"w{index}", workers=3, min_workers=1, join_timeout=20)
+
+    rings = job.each(range(2), join)
+    job.step(rings)
+    assert size_and_quorum(job) == (3, 1)
+    job.step([*rings, join(2)])
 
 
 def test_most_of_a_ring_may_leave_at_once_and_lose_nothing(job: Job) -> None:

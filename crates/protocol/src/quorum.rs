@@ -34,6 +34,23 @@ impl Quorum {
         self.fixed_min().unwrap_or(1)
     }
 
+    /// Whether a worker with this setting may enter a job that `runs` with that quorum.
+    pub fn fits(self, runs: Self) -> bool {
+        self.fixed_min().is_none_or(|least| least == runs.floor())
+    }
+
+    /// How a worker with this setting differs from the `other`, whose job has `theirs`.
+    pub fn difference(self, theirs: Self, other: &str) -> String {
+        if self.fits(theirs) && self.workers != theirs.workers {
+            return format!("workers is {} here and {} on {other}", self.workers, theirs.workers);
+        }
+        let [here, there] = [self, theirs].map(|it| match it.fixed_min() {
+            Some(least) => least.to_string(),
+            None => "not given".to_owned(),
+        });
+        format!("min_workers is {here} here and {there} on {other}")
+    }
+
     /// After so many workers have given up their places, the size is that of the `holders` that are
     /// left. It may not have fallen, if newcomers had filled those places already.
     pub(crate) fn without(self, departures: usize, holders: usize) -> Self {
@@ -49,7 +66,9 @@ impl Quorum {
     /// it may be no majority. It then needs all its members.
     pub(crate) fn of_ring(self, members: usize) -> Self {
         let workers = self.workers.max(members);
-        let min_workers = self.fixed_min().unwrap_or(members.min(workers / 2 + 1));
+        // A majority of two is both, and a second worker must not make a job easier to stop.
+        let majority = if (workers, self.min_workers) == (2, 1) { 1 } else { workers / 2 + 1 };
+        let min_workers = self.fixed_min().unwrap_or(members.min(majority));
         Self { workers, min_workers, ..self }
     }
 }

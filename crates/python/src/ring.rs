@@ -345,7 +345,11 @@ impl Ring {
     }
 
     fn min_workers(&self, py: Python<'_>) -> usize {
-        py.detach(|| self.ring.min_workers())
+        py.detach(|| self.ring.quorum().min_workers)
+    }
+
+    fn fewest_workers(&self, py: Python<'_>) -> usize {
+        py.detach(|| self.ring.quorum().floor())
     }
 
     fn survivors(&self, py: Python<'_>) -> Option<Vec<String>> {

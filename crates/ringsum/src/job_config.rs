@@ -17,7 +17,6 @@ pub struct JobConfig {
     divisor: Option<usize>,
     spare_tensors: usize,
     schedule: Schedule,
-    min_workers: Option<usize>,
     lockstep: bool,
     straggler_wait: StragglerWait,
     shares_model: bool,
@@ -26,7 +25,7 @@ pub struct JobConfig {
 
 impl JobConfig {
     pub fn of(config: &Config) -> Self {
-        let Config { divisor, schedule, quorum, shares_model, same_start, .. } = *config;
+        let Config { divisor, schedule, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
         let straggler_wait = config.timing.straggler_wait;
         let lockstep = config.lockstep.is_some();
@@ -37,7 +36,6 @@ impl JobConfig {
             divisor,
             spare_tensors: config.spare_tensors,
             schedule,
-            min_workers: quorum.fixed_min(),
             straggler_wait,
             shares_model,
             same_start,
@@ -81,7 +79,6 @@ impl JobConfig {
             ("spare_tensors", self.spare_tensors.to_string()),
             ("schedule", self.schedule.to_string()),
             ("lockstep", self.lockstep.to_string()),
-            ("min_workers", self.min_workers.map_or("not given".to_owned(), |it| it.to_string())),
             ("straggler_wait", self.straggler_wait.to_string()),
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),

@@ -363,10 +363,9 @@ impl Driver<'_> {
             Refusal::OtherConfig(other, theirs) => {
                 self.refused(JobConfig::of(self.config).differences(&theirs, &other.name))
             }
-            Refusal::OtherSize(other, theirs) => self.refused(format!(
-                "workers is {} here and {theirs} on {}",
-                self.config.quorum.workers, other.name
-            )),
+            Refusal::OtherQuorum(other, theirs) => {
+                self.refused(self.config.quorum.difference(theirs, &other.name))
+            }
             Refusal::Outdated(other, theirs) => self.refused(format!(
                 "it is of generation {}, and the job has since been started again: {} is of \
                  generation {}. End this worker, or give it that RINGSUM_GENERATION if it is new",

@@ -53,7 +53,7 @@ class Ring:
         scribe: Scribe | None = None,
     ) -> None:
         self.name = settings.name
-        self.fewest_workers = settings.min_workers or 1
+        self.fewest_workers = core.fewest_workers()
         """How few members may go on once others have left: a `min_workers` that was given, or 1."""
         self.waits_for_all = settings.straggler_wait == math.inf
         """No worker's speed changes what a step sums."""

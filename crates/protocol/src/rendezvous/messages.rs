@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Predecessor, RunNote};
 use crate::consensus::Stored;
+use crate::quorum::Quorum;
 use crate::view::{Incarnation, Launch, Peer, View};
 
 /// All that a job's workers must agree on, as the driver encodes it.
@@ -32,14 +33,13 @@ pub struct Closed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// To a member.
-    Join { config: u64, closed: Option<Closed>, launch: Launch },
+    Join { config: u64, quorum: Quorum, closed: Option<Closed>, launch: Launch },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
     /// bearer of our name that we found dead. `dead` is a member of the last run that has ended on
     /// our own machine.
     Enrol {
         config: u64,
-        /// How many the caller expects to found the job.
-        workers: usize,
+        quorum: Quorum,
         closed: Option<Closed>,
         launch: Launch,
         leftover: f64,
@@ -59,8 +59,8 @@ impl Query {
         view: &Arc<View>,
         rounds: u64,
     ) -> Reply {
-        let (Self::Join { config, closed, launch, .. }
-        | Self::Enrol { config, closed, launch, .. }) = *self;
+        let (Self::Join { config, quorum, closed, launch }
+        | Self::Enrol { config, quorum, closed, launch, .. }) = *self;
         let is_closed =
             closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round);
         if our_launch.outdates(launch) {
@@ -70,10 +70,12 @@ impl Query {
             Reply::Later
         } else if is_closed || (view.is_lockstep && view.rank_of(caller).is_none()) {
             Reply::Closing
-        } else if config == ours.digest() {
-            Reply::View(view.clone())
-        } else {
+        } else if config != ours.digest() {
             Reply::OtherConfig(ours.clone())
+        } else if !quorum.fits(view.quorum) {
+            Reply::OtherQuorum(view.quorum)
+        } else {
+            Reply::View(view.clone())
         }
     }
 }
@@ -94,8 +96,8 @@ pub enum Reply {
     Outdated(Launch),
     NameTaken(Peer),
     OtherConfig(JobConfig),
-    /// The host waits for so many founders. A job that runs takes a newcomer whatever it expects.
-    OtherSize(usize),
+    /// Founders must agree on all of it. A job that runs takes a newcomer whatever size it expects.
+    OtherQuorum(Quorum),
     /// This worker is neither a member nor the host.
     Later,
 }
@@ -170,7 +172,7 @@ pub enum Event {
 pub enum Refusal {
     NameTaken(Peer),
     OtherConfig(Peer, JobConfig),
-    OtherSize(Peer, usize),
+    OtherQuorum(Peer, Quorum),
     Outdated(Peer, Launch),
     /// Our own start has run this job to its end.
     Finished,

@@ -174,6 +174,7 @@ impl Rendezvous {
     pub fn join_query(&self) -> Query {
         Query::Join {
             config: self.config.digest(),
+            quorum: self.quorum,
             closed: self.closed,
             launch: self.orders.launch,
         }
@@ -185,16 +186,15 @@ impl Rendezvous {
                 Reply::Outdated(self.orders.launch)
             }
             Query::Enrol { launch, .. } if launch.outdates(self.orders.launch) => Reply::Later,
-            Query::Enrol { config, workers, .. }
-                if self.is_hosting
-                    && (config, workers) != (self.config.digest(), self.quorum.workers) =>
+            Query::Enrol { config, quorum, .. }
+                if self.is_hosting && (config, quorum) != (self.config.digest(), self.quorum) =>
             {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
-                match workers == self.quorum.workers {
-                    true => Reply::OtherConfig(self.config.clone()),
-                    false => Reply::OtherSize(self.quorum.workers),
+                match config == self.config.digest() {
+                    true => Reply::OtherQuorum(self.quorum),
+                    false => Reply::OtherConfig(self.config.clone()),
                 }
             }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
@@ -534,7 +534,9 @@ impl Rendezvous {
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
-            Reply::OtherSize(theirs) => Some(Action::Finish(Err(Refusal::OtherSize(from, theirs)))),
+            Reply::OtherQuorum(theirs) => {
+                Some(Action::Finish(Err(Refusal::OtherQuorum(from, theirs))))
+            }
             _ => None,
         }
     }
@@ -552,10 +554,10 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let (launch, workers) = (self.orders.launch, self.quorum.workers);
+        let (launch, quorum) = (self.orders.launch, self.quorum);
         let (dead, predecessor) = (self.dead_member(), self.predecessor());
         let query =
-            Query::Enrol { config, workers, closed, launch, leftover, replaces, dead, predecessor };
+            Query::Enrol { config, quorum, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

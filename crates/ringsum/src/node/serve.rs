@@ -88,7 +88,11 @@ impl Node {
                 Response::Rendezvous(match (query, reply) {
                     // The caller has found no member, and the store names us as the last host. Our
                     // run may have ended since it evicted us, and the next may have other settings.
-                    (Query::Enrol { .. }, Reply::OtherConfig(_)) if !is_member => Reply::Later,
+                    (Query::Enrol { .. }, Reply::OtherConfig(_) | Reply::OtherQuorum(_))
+                        if !is_member =>
+                    {
+                        Reply::Later
+                    }
                     (_, reply) => reply,
                 })
             }

@@ -130,8 +130,8 @@ impl Ring {
     }
 
     /// That of the latest ring.
-    pub fn min_workers(&self) -> usize {
-        self.node.state.lock().worker.consensus().view().quorum.min_workers
+    pub fn quorum(&self) -> ringsum_protocol::Quorum {
+        self.node.state.lock().worker.consensus().view().quorum
     }
 
     /// While the ring may not go on: those within reach whose last step is the caller's last.

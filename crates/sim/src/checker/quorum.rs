@@ -20,8 +20,11 @@ impl Words {
         let Quorum { workers, min_workers, .. } = now;
         promise!("quorum", now.fixed_min() == before.fixed_min(), "{now:?} follows {before:?}");
         promise!("quorum", members.max(min_workers) <= workers, "{members} members of {now:?}");
-        let follows =
-            now.is_fixed || next.is_short() || min_workers == members.min(workers / 2 + 1);
+        let is_a_pair = (workers, before.min_workers, min_workers) == (2, 1, 1);
+        let follows = now.is_fixed
+            || next.is_short()
+            || is_a_pair
+            || min_workers == members.min(workers / 2 + 1);
         promise!("quorum", follows, "{members} members of {now:?}");
 
         let said = self.said.get(&last.ring).cloned().unwrap_or_default();

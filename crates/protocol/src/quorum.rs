@@ -41,7 +41,9 @@ impl Quorum {
 
     /// How a worker with this setting differs from the `other`, whose job has `theirs`.
     pub fn difference(self, theirs: Self, other: &str) -> String {
-        if self.fits(theirs) && self.workers != theirs.workers {
+        // As in lockstep, where the user gives no `min_workers`.
+        let need_all = [self, theirs].iter().all(|it| it.min_workers == it.workers);
+        if (self.fits(theirs) || need_all) && self.workers != theirs.workers {
             return format!("workers is {} here and {} on {other}", self.workers, theirs.workers);
         }
         let [here, there] = [self, theirs].map(|it| match it.fixed_min() {

@@ -1,6 +1,6 @@
 # A silent majority cannot be replaced
 
-**Open.**
+**Fixed, given the operator's word.** Without that it cannot be.
 
 **Found by.** The simulator and the checks of promises, which both excuse it.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The rest cannot tell such members from ones that go on without them.
 
-**Fix.** None has been tried.
+**Fix.** `ringsum hosts --gone` [buries them](../a-quorum-that-follows-the-ring.md), and the script `a_silent_majority_is_replaced_elsewhere_once_it_is_said_to_be_gone` passes. A job whose last step has died with its holders must still resume.
 
 **Test.** `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` is expected to fail. It runs in the simulator. With a silent minority the same script
 passes.

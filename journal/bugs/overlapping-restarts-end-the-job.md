@@ -15,7 +15,8 @@ coordinator now tells its age, and the survivor puts the view back. A store that
 coordinator. Only those two knew. They may come back with old disks, and their files are not synced, so that looks exactly like the harmless case.
 To go on could commit a step's number twice. Resume from a checkpoint, and use etcd.
 
-The same holds for a ring that has outgrown `workers`. Its `min_workers` is still a majority of the first size, so one killed member, with any absent ones, may be enough for a ring of their own. Give such a job a higher `min_workers`.
+The same held for a ring that had outgrown `workers`: one killed member, with any absent ones, could be a majority of the first size. The default quorum now [follows the ring](../a-quorum-that-follows-the-ring.md),
+and the script `a_grown_ring_survives_a_death_with_a_doubted_store` passes. The operator's word does not help with the rest, since a doubted store refuses it.
 
 **Test.** `test_a_job_survives_most_workers_dying_a_step_after_the_coordinator_has_restarted`, and the script
 `a_store_that_is_older_than_the_last_votes_has_lost_nothing`. Every empty store in the simulator tells its age.

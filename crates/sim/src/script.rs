@@ -34,6 +34,7 @@
 //! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
+//! hire 3                       so many newcomers start, under the next names; `all` is without them
 //! gone W                       the operator says that these are dead, unless the store refuses that
 //! rollback                     every script loads a checkpoint, two rounds from now
 //! cut W from W [for 2s]        `mute W to W` cuts one way only, and `heal` ends all cuts
@@ -82,6 +83,7 @@ pub(crate) enum Line {
     Each(Deed, Hosts),
     Rollback,
     Gone(Hosts),
+    Hire(usize),
     Cut { from: Hosts, to: Hosts, one_way: bool, lasts: Option<Duration> },
     Heal,
     WipeStore,
@@ -180,6 +182,7 @@ impl Script {
         };
         match words {
             ["rollback"] => Some(Line::Rollback),
+            ["hire", count] => count.parse().ok().map(Line::Hire),
             ["gone", who @ ..] => self.hosts(who).map(Line::Gone),
             ["cut", sides @ ..] => cut(sides, "from", false),
             ["mute", sides @ ..] => cut(sides, "to", true),
@@ -231,6 +234,7 @@ impl Script {
         let workers = self.quorum.workers;
         let doubles = self.lines.iter().map(|(_, line)| match line {
             Line::Each(Deed::Double, hosts) => hosts.len(),
+            Line::Hire(count) => *count,
             _ => 0,
         });
         let count = workers + doubles.sum::<usize>();

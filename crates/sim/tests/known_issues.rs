@@ -62,3 +62,13 @@ fn no_view_is_written_just_before_a_cut_is_seen_to_heal() {
         include_str!("scripts/a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side.txt");
     assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), 1, 1).1, []);
 }
+
+/// No protocol can do better: see journal/a-quorum-that-follows-the-ring.md.
+#[test]
+#[should_panic(expected = "one side")]
+fn one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it() {
+    assert_holds(
+        "ring 5\nawait all counts\ncut w0-w2 from w3 w4 store\nwait 1s\ngone w0-w2\n\
+         await w3 w4 counts\nheal\ncut w0-w2 store from w3 w4\nwipe store\nwait 4s",
+    );
+}

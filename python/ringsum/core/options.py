@@ -74,7 +74,7 @@ class Recovery(TypedDict, total=False):
     rejoin: bool | None
     """This worker may enter a job that it has finished."""
     min_workers: int | None
-    """Fewer than this refuse to go on. By default a majority of `workers`."""
+    """Fewer than this refuse to go on. By default a majority of the job's size as it changes."""
     state_dir: str | os.PathLike[str] | None
     """Where the residual outlives this process. By default shared memory."""
     record: str | os.PathLike[str] | Literal[False] | None

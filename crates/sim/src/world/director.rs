@@ -123,6 +123,7 @@ impl World {
                 self.env.network.cut(cut, one_way);
             }
             Line::Gone(hosts) => self.say_hosts_are_gone(&hosts),
+            Line::Hire(count) => (0..count).for_each(|_| self.inflict(Harm::Newcomer, 0, now..now)),
             Line::Heal => self.env.network.heal(),
             Line::WipeStore => {
                 self.count(Harm::StoreForgets);

@@ -174,6 +174,7 @@ impl Rendezvous {
     pub fn join_query(&self) -> Query {
         Query::Join {
             config: self.config.digest(),
+            quorum: self.quorum,
             closed: self.closed,
             launch: self.orders.launch,
         }
@@ -185,16 +186,15 @@ impl Rendezvous {
                 Reply::Outdated(self.orders.launch)
             }
             Query::Enrol { launch, .. } if launch.outdates(self.orders.launch) => Reply::Later,
-            Query::Enrol { config, workers, .. }
-                if self.is_hosting
-                    && (config, workers) != (self.config.digest(), self.quorum.workers) =>
+            Query::Enrol { config, quorum, .. }
+                if self.is_hosting && (config, quorum) != (self.config.digest(), self.quorum) =>
             {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
-                match workers == self.quorum.workers {
-                    true => Reply::OtherConfig(self.config.clone()),
-                    false => Reply::OtherSize(self.quorum.workers),
+                match config == self.config.digest() {
+                    true => Reply::OtherQuorum(self.quorum),
+                    false => Reply::OtherConfig(self.config.clone()),
                 }
             }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
@@ -385,10 +385,12 @@ impl Rendezvous {
         })
     }
 
-    /// A first launch cannot tell a new store from one that has lost a live run.
+    /// A first launch cannot tell a new store from one that has lost a live run. Nor can a later one
+    /// that lacks some workers, since those may be that run.
     fn doubt_of_a_new_store(&mut self, now: Duration) -> Option<String> {
         let Launch { generation, restarts, .. } = self.orders.launch;
-        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0))?;
+        let is_short = self.roster.len() < self.quorum.workers;
+        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0) || is_short)?;
         let waited = age.max(now - *self.unvouched_since.get_or_insert(now));
         let left = self.orders.replace_after.saturating_sub(waited);
         self.has_outwaited_the_store = left.is_zero() && waited >= SILENT_FOR;
@@ -484,14 +486,14 @@ impl Rendezvous {
         self.read_host()
     }
 
-    /// Bootstraps the job if the roster is full, and the last run has ended.
+    /// Bootstraps the job if enough have arrived, and the last run has ended.
     fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
         self.read_note(note);
         if self.last_run.as_ref().is_some_and(|last| last.has_spent_the_name(&self.orders)) {
             return Action::Finish(Err(Refusal::Finished));
         }
         self.orders.launch.restarts = self.orders.launch.restarts.max(self.roster.restarts);
-        if self.roster.len() < self.quorum.workers {
+        if self.roster.len() < self.quorum.workers && !self.may_start_short(now) {
             return self.wait_for_more(now);
         }
         if self.last_run.is_none() && now < self.doubts_store_until {
@@ -503,6 +505,15 @@ impl Rendezvous {
             return self.then(State::PreparingView(founders), Action::ReadView);
         }
         self.then(State::Challenging(founders), Action::Challenge)
+    }
+
+    /// More than half, so that those who are missing could not begin a run as well.
+    fn may_start_short(&self, now: Duration) -> bool {
+        let (present, Quorum { workers, .. }) = (self.roster.len(), self.quorum);
+        self.quorum.fixed_min().is_some_and(|least| present >= least.max(workers / 2 + 1))
+            && self.roster.conflict.is_none()
+            && self.roster.quiet_for(now) >= self.orders.starts_short_after
+            && !self.last_run.as_ref().is_some_and(|it| it.was_closed_by(self.orders.launch))
     }
 
     fn wait_in_doubt(&mut self, doubt: Doubt) -> Action {
@@ -523,7 +534,9 @@ impl Rendezvous {
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
-            Reply::OtherSize(theirs) => Some(Action::Finish(Err(Refusal::OtherSize(from, theirs)))),
+            Reply::OtherQuorum(theirs) => {
+                Some(Action::Finish(Err(Refusal::OtherQuorum(from, theirs))))
+            }
             _ => None,
         }
     }
@@ -541,10 +554,10 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let (launch, workers) = (self.orders.launch, self.quorum.workers);
+        let (launch, quorum) = (self.orders.launch, self.quorum);
         let (dead, predecessor) = (self.dead_member(), self.predecessor());
         let query =
-            Query::Enrol { config, workers, closed, launch, leftover, replaces, dead, predecessor };
+            Query::Enrol { config, quorum, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

@@ -21,7 +21,7 @@ from ringsum.job.loaders import Loaders, Read
 from ringsum.job.recipe import Recipe
 
 _SETTINGS = ["steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "two_rounds"]
-_SETTINGS += ["save_every", "exact_saves"]
+_SETTINGS += ["exact_saves"]
 
 
 class Terms:
@@ -38,6 +38,7 @@ class Terms:
             self._first_batches([] if was_compared else [recipe.catalogue, *scored])
         )
         self._settings = {name: getattr(recipe, name) for name in _SETTINGS} | {
+            "save_every": recipe.save_every.steps or f"{recipe.save_every.seconds:g}s",
             "batches_per_step": "a function" if callable(per_step) else per_step,
             "step_seconds": recipe.step_seconds,
             "costs": _costs(recipe.catalogue),

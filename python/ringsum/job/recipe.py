@@ -9,6 +9,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from ringsum.job.data import Catalogue
+from ringsum.job.save_period import SavePeriod
 
 StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
 
@@ -52,8 +53,10 @@ class Recipe:
     steps: int | None
     epochs: int | None
     micro_batches: int
-    carry: bool
-    save_every: int | None
+    batches_per_step: int | Callable[[int], int] | None
+    step_seconds: float | None
+    two_rounds: bool
+    save_every: SavePeriod
     exact_saves: bool
     loss_scale: float | None
     max_dropped: int

@@ -5,8 +5,9 @@ import math
 import os
 import signal
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, cast
 
 from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
@@ -59,8 +60,7 @@ class Rounds:
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
-        draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
-        self._format = Format(draws, recipe.processes)
+        self._format = Format(recipe.processes, is_indexed=recipe.catalogue.data.is_indexed)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
         self._loaders: dict[str, Loaders] = {}
         self._exchange: Exchange | None = None
@@ -111,7 +111,10 @@ class Rounds:
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         sizes = {name: size for name, (size,) in self._checkpoints.shapes.items()}
         recipe, sizes = self._recipe, sizes | self._machine.training.sizes
-        replica = self._replica
+        replica, halves = self._replica, self._machine.training.halves
+        if recipe.two_rounds:
+            summed, options = halves.make_twins(recipe.objects["model"], recipe.parameters, options)
+            recipe = replace(recipe, parameters=summed)
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
@@ -128,7 +131,7 @@ class Rounds:
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
-            joining = sizes, quorum_timeout, {**options, **own}
+            joining = sizes, quorum_timeout, {**options, **own, "when_stuck": self._survive}
             self._exchange = exchange = (
                 cast(Exchange, replica.connect(recipe, *joining))
                 if replica
@@ -176,7 +179,7 @@ class Rounds:
         return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
-        note, exact, may_carry, seconds = Note(), {}, False, 0.0
+        note, exact, seconds = Note(), {}, 0.0
         # A slow worker's signals and slices would go unheard, so every other note comes alone.
         is_slow = self._unheard >= _MOST_TRIES and self._purpose == "training"
         only_reports = is_slow and (self._unheard - _MOST_TRIES) % 2 == 0
@@ -184,7 +187,6 @@ class Rounds:
             if self._is_new:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
-            may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
@@ -198,6 +200,9 @@ class Rounds:
         self._report_log(note)
         self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
+        is_time_to_save = time.monotonic() - self._save_began > self._recipe.save_every.seconds
+        if is_time_to_save and not self._is_held:
+            note.flags |= Flag.SAVE  # Clocks differ, so the first that is due asks for all.
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
             note.details.pop(key, None)  # The signal may have killed a process that was reading.
@@ -205,11 +210,7 @@ class Rounds:
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
-        if may_carry:
-            exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working():
-                self._machine.work_ahead(self._loaders)
-        elif note.flags & Flag.PLAYED and not self._replica:
+        if note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)
             exchange.foresee()
         outcome = exchange.finish(lambda: exact, lambda: self._note)
@@ -268,6 +269,7 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
+                self._save_began = time.monotonic()
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -276,7 +278,7 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step) and not course.is_pausing:
+        if is_due(self._recipe.save_every.steps, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
@@ -307,6 +309,18 @@ class Rounds:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             self._checkpoints.begin(course.step, info, wait=bool(course.agenda))
 
+    def _survive(self, ring: Ring) -> None:
+        """Of a replica, only the first process is here, so it needs to have the whole state."""
+
+        @contextmanager
+        def saving() -> Iterator[dict[str, Any]]:
+            with self._machine.saving_aside(ring.state_dict()) as info:
+                yield info | {"workers": self._watchdog.workers}
+
+        if not (self._replica and self._replica.is_sharded):
+            with suppress(Error):  # A step has committed after all, or a copy is half made.
+                self._checkpoints.save_as_a_survivor(self._course.step, saving, ring.survivors)
+
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
         if self._copies > _MOST_COPIES:
@@ -330,7 +344,9 @@ class Rounds:
         silent = [name for name in course.signalled if name in names and name not in notes.names]
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
         signalled, crew = len(course.signalled), len(names)
-        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
+        is_too_many = signalled and (
+            2 * signalled >= crew or crew - signalled < ring.fewest_workers
+        )
         if notes.having(Flag.PAUSE):
             report_asked()
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):
@@ -375,7 +391,6 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
-        self._machine.adopt_copy()
         self._machine.log.take_over(self._owed)
 
 

@@ -1,34 +1,22 @@
-//! Cuts a step's blocks into chunks whose results are equal in bytes, but for the first few.
+//! Cuts a step's blocks into chunks whose results are equal in bytes, but for a few short ones.
 //!
 //! The first blocks are sent last, so nothing hides their trip, and each hop of it waits for a whole
 //! chunk. Short chunks get round sooner, and spread the last tensor over more owners.
 
 use std::ops::Range;
 
+/// Enough chunks to balance the load, and to make the time that fills the pipeline small.
+const ENOUGH: usize = 256;
 /// Above this, a chunk's floats no longer stay in a core's cache.
 const LARGEST_BYTES: usize = 64 << 10;
+/// Below this, a chunk's system calls and wake-ups cost more than its arithmetic. That is worth it
+/// only to give each member of the innermost ring a chunk.
+const CHEAP_BYTES: usize = 8 << 10;
 /// Below this, a chunk costs more in framing and system calls than it gains.
 const SMALLEST_BYTES: usize = 2 << 10;
 const SAMPLED_BLOCKS: usize = 16;
 const SHORT_CHUNKS: usize = 16;
-
-/// How finely a step is cut.
-#[derive(Clone, Copy)]
-pub(crate) struct Grain {
-    /// Enough chunks to balance the load, and to make the time that fills the pipeline small.
-    enough: usize,
-    /// Below this, a chunk's system calls and wake-ups cost more than they gain. That is worth it
-    /// only to give each member of the innermost group a chunk.
-    cheap_bytes: usize,
-    tapers: bool,
-}
-
-impl Grain {
-    pub const EVEN: Self = Self { enough: 256, cheap_bytes: 8 << 10, tapers: false };
-    /// Half the messages, and no longer a tail. It needs small upper groups: in a star of 16 racks,
-    /// one long chunk too many would unbalance its owner.
-    pub const TAPERED: Self = Self { enough: 64, cheap_bytes: 24 << 10, tapers: true };
-}
+const SHORTER_BY: usize = 8;
 
 /// Whether a result of this size travels as a single chunk.
 pub(crate) fn is_tiny(result_bytes: usize) -> bool {
@@ -40,25 +28,18 @@ pub(crate) fn cut(
     block_count: usize,
     result_len: &dyn Fn(Range<usize>) -> usize,
     periods: &[usize],
-    grain: Grain,
+    ends_short: bool,
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
     let block_bytes = typical_block_bytes(block_count, result_len);
-    let usual = count(total_bytes, block_bytes, periods, grain).min(block_count).max(1);
-    // Short chunks come in whole laps of the innermost group, and each lap's are twice the last's.
-    let lap = SHORT_CHUNKS.next_multiple_of(periods.get(1).copied().unwrap_or(1));
-    let laps = if grain.tapers {
-        short_laps(usual, lap).min(block_count.saturating_sub(usual) / lap)
-    } else {
-        0
-    };
-    let share = |chunk: usize| 1 << (chunk / lap).min(laps);
-    let count = laps * lap + usual;
-    let (shares, mut shares_before, mut bounds) =
-        ((0..count).map(share).sum::<usize>(), 0, vec![0]);
+    let usual = count(total_bytes, block_bytes, periods).min(block_count).max(1);
+    let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
+    let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
+    let usual_bytes = total_bytes - short * short_bytes;
+    let (count, mut bounds) = (short + usual, vec![0]);
     for chunk in 1..count {
-        shares_before += share(chunk - 1);
-        let bytes_before = total_bytes * shares_before / shares;
+        let bytes_before =
+            chunk.min(short) * short_bytes + chunk.saturating_sub(short) * usual_bytes / usual;
         let candidates = bounds[chunk - 1] + 1..block_count - (count - chunk);
         bounds.push(first(candidates, |block| result_len(0..block) >= bytes_before));
     }
@@ -72,24 +53,21 @@ pub(crate) fn cut_spare(blocks: Range<usize>, result_bytes: usize) -> impl Itera
     (1..=count).map(move |chunk| blocks.start + blocks.len() * chunk / count)
 }
 
-/// How many laps of short chunks come before `usual` others. They are never the greater part.
-fn short_laps(usual: usize, lap: usize) -> usize {
-    match usual.div_ceil(lap) {
-        laps @ ..4 => laps - 1,
-        _ => 4,
-    }
+/// How many short chunks come before `count` usual ones: whole laps of the innermost ring.
+fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
+    let short = SHORT_CHUNKS.next_multiple_of(periods.get(1).copied().unwrap_or(1));
+    if count >= 4 * short && count + short <= block_count { short } else { 0 }
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.
-fn count(total_bytes: usize, block_bytes: usize, periods: &[usize], grain: Grain) -> usize {
+fn count(total_bytes: usize, block_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
     let lap = periods.get(1).copied().unwrap_or(1);
-    let wanted = grain.enough.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
-    let most = (total_bytes / grain.cheap_bytes).max(lap.min(total_bytes / SMALLEST_BYTES));
+    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
+    let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
     // With more chunks than that, some would hold a large block and others next to nothing.
     let most = most.min(total_bytes / block_bytes);
-    let longest = if grain.tapers { most.min(2 * wanted - 1) } else { most };
-    let period = periods.iter().copied().rfind(|&period| period <= longest).unwrap_or(1);
+    let period = periods.iter().copied().rfind(|&period| period <= most).unwrap_or(1);
     wanted.next_multiple_of(period).min(most / period * period)
 }
 

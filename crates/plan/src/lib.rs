@@ -21,7 +21,6 @@ mod tree;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use chunks::Grain;
 pub use leaves::Leaves;
 use picks::Picks;
 pub use schedule::{Schedule, UnknownSchedule};
@@ -126,8 +125,9 @@ impl Plan {
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
         let picks = Picks::new(&tree);
-        let grain = if schedule == Schedule::Nested { Grain::TAPERED } else { Grain::EVEN };
-        let bounds = chunks::cut(block_count, result_len, picks.periods(), grain);
+        // In a star of 16 racks, even a short chunk too many would unbalance its owner.
+        let ends_short = schedule == Schedule::Nested;
+        let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
         let extra_bits = bits::extra_bits(&tree, false);
         Self { schedule, bits, extra_bits, reduce, gather, tree, picks, bounds }
     }
@@ -195,7 +195,9 @@ impl Plan {
     /// a few chunks in each hop to stay busy. It also holds an eighth of the step, for fast links.
     pub fn window(&self) -> usize {
         let parts: usize = (0..self.tree.level_count()).map(|level| self.picks.lap(level)).sum();
-        (5 * parts).max(64).max(self.chunk_count() / 8)
+        // The first stars of `nested` fill a link at once. More chunks only lengthen its queue.
+        let chunks = if self.schedule == Schedule::Nested { 10 * parts / 3 } else { 5 * parts };
+        chunks.max(64).max(self.chunk_count() / 8)
     }
 
     /// Describes the harm, if these settings are known to hurt training.

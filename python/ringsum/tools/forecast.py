@@ -24,7 +24,7 @@ _PAUSE_IN_PYTORCH, _PAUSE_IN_NUMPY = 125e-6, 65e-6
 _RETURN_IN_PYTORCH, _RETURN_IN_NUMPY = 15e-6, 4e-6
 # A transformer has most of its values in about a hundred matrices, and one of them comes last.
 _LAST_TENSORS_SHARE = 0.01
-_LAST_CHUNKS_ARE_SHORTER_BY = 10
+_LAST_CHUNKS_ARE_SHORTER_BY = 8
 # To hand a chunk to another of a replica's processes, and hear back. See journal/shares.md.
 _SECONDS_PER_SHARED_JOB = 100e-6
 _RESULT_BITS_PER_NETWORK_THREAD, _MOST_NETWORK_THREADS = 1 << 28, 8

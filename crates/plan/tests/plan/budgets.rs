@@ -9,8 +9,6 @@ use ringsum_plan::{Plan, Site};
 use crate::racks::uneven_racks;
 
 const VALUES: usize = 12_000_000;
-/// A smaller step has few chunks, since its messages cost more than an uneven load does.
-const LARGE: usize = 60_000_000;
 
 fn cost(racks: &[usize], schedule: Schedule, values: usize) -> Cost {
     let cost = Step::new(racks, schedule, 2, values).cost();
@@ -32,7 +30,7 @@ fn compression_is_15x_at_16_members_and_14x_at_256() {
 fn narrow_first_hops_make_it_16x_and_stay_balanced() {
     for members in [2, 3, 8, 16, 17, 33, 100, 251, 256, 1000] {
         for racks in [vec![members], uneven_racks(members)] {
-            let cost = Step::new(&racks, Auto, 2, LARGE).with_narrow_first_hops(true).cost();
+            let cost = Step::new(&racks, Auto, 2, VALUES).with_narrow_first_hops(true).cost();
             println!("{members} members in {} racks: {cost:.3?}", racks.len());
             assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.48);
         }
@@ -41,10 +39,9 @@ fn narrow_first_hops_make_it_16x_and_stay_balanced() {
 
 #[test]
 fn equal_racks_are_loaded_equally() {
-    for (schedule, values) in [(Flat, VALUES), (Nested, 10 * LARGE), (Direct, VALUES)] {
-        assert!(cost(&[16; 16], schedule, values).imbalance < 1.005);
+    for schedule in [Flat, Nested, Direct] {
+        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.006);
     }
-    assert!(cost(&[16; 16], Nested, VALUES).imbalance < 1.05);
 }
 
 #[test]
@@ -52,12 +49,10 @@ fn any_number_of_members_is_balanced_with_few_sockets_and_hops() {
     for members in (2..50).chain((53..1000).step_by(59)).chain([251, 255, 512, 997, 1000]) {
         for racks in [vec![members], uneven_racks(members)] {
             // In a star, one chunk too many for a member is fifteen messages too many.
-            for (schedule, values, imbalance) in
-                [(Nested, LARGE, 1.11), (Nested, VALUES, 1.25), (Direct, VALUES, 1.25)]
-            {
-                let cost = cost(&racks, schedule, values);
+            for (schedule, imbalance) in [(Nested, 1.11), (Direct, 1.25)] {
+                let cost = cost(&racks, schedule, VALUES);
                 assert!(cost.imbalance < imbalance, "{racks:?}");
-                assert!(cost.sockets <= 200 && cost.depth < 20, "{racks:?}");
+                assert!(cost.sockets <= 200 && cost.depth < 60, "{racks:?}");
             }
         }
     }
@@ -105,7 +100,7 @@ fn a_small_ring_gets_the_schedule_with_the_least_error_for_the_same_bytes() {
     for members in 2..=16 {
         let [auto, nested] = [Auto, Nested].map(|schedule| cost(&[members], schedule, VALUES));
         assert!(auto.error < 0.29 && auto.error <= nested.error + 1e-9, "{members}");
-        assert!(auto.compression > 0.995 * nested.compression && auto.imbalance < 1.01);
+        assert!(auto.compression > 0.999 * nested.compression && auto.imbalance < 1.01);
     }
 }
 

@@ -150,9 +150,8 @@ fn members_of_a_group_start_on_different_owners_and_keep_to_backward_order() {
 #[test]
 fn a_large_rings_last_chunks_are_short_and_have_different_owners() {
     let step = Step::new(&[16; 4], Auto, 2, 12_000_000);
-    let last = &step.plan.send_order(0)[112..];
-    assert_eq!(step.plan.chunk_count(), 128);
-    assert!(last.iter().all(|&chunk| message_len(step.plan.blocks(chunk), 2) < 3300));
+    let last = &step.plan.send_order(0)[256..];
+    assert!(last.iter().all(|&chunk| message_len(step.plan.blocks(chunk), 2) < 2200));
     let owners = std::collections::BTreeSet::from_iter(last.iter().map(|&c| step.owner(c)));
     assert_eq!(owners.len(), 16);
 }

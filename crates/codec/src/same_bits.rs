@@ -121,7 +121,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             }
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
-            transcript.extend(bytemuck::cast_slice::<u16, u8>(&staged_recent));
+            transcript.extend(&staged_recent);
             accounts[worker] = (staged.to_vec(), staged_recent);
             received = Some((sender, extra_bits, messages));
         }
@@ -157,12 +157,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x179c_76d5_b977_4aa9),
-        (2, 0x9b60_1187_72fb_87a1),
-        (3, 0x1a2c_956c_a338_bb39),
-        (4, 0x453f_e7ec_f9f7_636f),
-        (8, 0xabd5_7469_5ea1_7f69),
-        (32, 0xc8c9_f7ce_6d2c_23cc),
+        (1, 0xca53_e6ba_ff86_294d),
+        (2, 0x8ca1_3201_69a3_1b7a),
+        (3, 0x37db_ca45_b0df_4e6a),
+        (4, 0x8224_24bd_762f_f32e),
+        (8, 0x6320_9cef_6483_dadb),
+        (32, 0xcace_4319_3576_724e),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x7142_d195_c74b_1f41, "{found:x}");
+    assert!(found == 0x33ff_29ce_0815_de1c, "{found:x}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, StragglerWait, rendezvous};
+use ringsum_protocol::{StragglerWait, rendezvous};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -17,7 +17,6 @@ pub struct JobConfig {
     divisor: Option<usize>,
     spare_tensors: usize,
     schedule: Schedule,
-    quorum: Quorum,
     lockstep: bool,
     straggler_wait: StragglerWait,
     shares_model: bool,
@@ -26,7 +25,7 @@ pub struct JobConfig {
 
 impl JobConfig {
     pub fn of(config: &Config) -> Self {
-        let Config { divisor, schedule, quorum, shares_model, same_start, .. } = *config;
+        let Config { divisor, schedule, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
         let straggler_wait = config.timing.straggler_wait;
         let lockstep = config.lockstep.is_some();
@@ -37,7 +36,6 @@ impl JobConfig {
             divisor,
             spare_tensors: config.spare_tensors,
             schedule,
-            quorum,
             straggler_wait,
             shares_model,
             same_start,
@@ -80,9 +78,7 @@ impl JobConfig {
             ("divisor", format!("{:?}", self.divisor)),
             ("spare_tensors", self.spare_tensors.to_string()),
             ("schedule", self.schedule.to_string()),
-            ("workers", self.quorum.workers.to_string()),
             ("lockstep", self.lockstep.to_string()),
-            ("min_workers", self.quorum.min_workers.to_string()),
             ("straggler_wait", self.straggler_wait.to_string()),
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Any
 
-import numpy as np
 from torch import Tensor, nn
 from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -15,7 +14,6 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from ringsum.checkpoints import Checkpoints
 from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.options import Options
-from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
@@ -24,6 +22,7 @@ from ringsum.job.machine import Machine, Parts
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
 from ringsum.job.rounds import Rounds
+from ringsum.job.save_period import SavePeriod
 from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
@@ -40,8 +39,6 @@ logger = logging.getLogger("ringsum")
 Loss = Callable[[Any], Tensor | tuple[Tensor, Any]]
 
 _TRAIN = "train"
-_STEPS_FOR_AN_EXACT_SAVE = 1000
-"""With so many between saves, their owed rounds take about 0.5% of a job's time."""
 _OURS = {"same_start", "repeats_work", "save_state", "load_state", "divisor", "cancel", "lockstep"}
 _OURS |= {"spare_tensors"}
 _FOR_JOIN = {"coordinator", "name", "rank", "workers", "bits", "exact", *Options.__optional_keys__}
@@ -58,9 +55,9 @@ class Job:
             An object whose load replaces its tensors goes in `InPlace(...)` or `ByValue(...)`.
         config: The script's settings. A launch whose settings differ from its checkpoint's is
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
-        save_every: Steps between checkpoints.
+        save_every: Steps between checkpoints, or a time such as "90s", "10min" or "2h".
         exact_saves: Has every checkpoint hold what compression has put off, as a pause's does.
-            Each then costs a sum in float32. By default it is on unless `save_every` is under 1000.
+            Each then costs a sum in float32. It is on unless `save_every` is under 1000 or 25 min.
         keep: How many of the newest checkpoints are kept, besides tagged ones and a few older.
         start_from: A dict of states that a script has saved, as a path or a function that returns
             it. It is loaded only while the folder has no checkpoint.
@@ -85,7 +82,7 @@ class Job:
         config: Any = None,
         accept: Iterable[str] | None = (),
         seed: int = 0,
-        save_every: int | None = 1000,
+        save_every: int | str | None = 1000,
         exact_saves: bool | None = None,
         keep: int = 3,
         start_from: StartFrom | None = None,
@@ -142,11 +139,10 @@ class Job:
             check_declared(name, each)
         self._objects = own | dict(sorted(declared.items()))
         self._seed = whole("seed", seed, 0)
-        save_every = whole_or_none("save_every", save_every)
-        saves_seldom = save_every is None or save_every >= _STEPS_FOR_AN_EXACT_SAVE
+        period = SavePeriod.of(save_every)
         self._settings: dict[str, Any] = {
-            "save_every": save_every,
-            "exact_saves": saves_seldom if exact_saves is None else bool(exact_saves),
+            "save_every": period,
+            "exact_saves": period.is_long if exact_saves is None else bool(exact_saves),
             "loss_scale": loss_scale and float(loss_scale),
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),
@@ -225,9 +221,10 @@ class Job:
         # since runs then do not repeat. Turn it on if workers wait for each other though none is
         # slow. See journal/dealing-for-even-steps.md.
         step_seconds: float | None = None,
-        # Left a quarter of the exposed time. Off since it raised a speech model's loss by 0.6%, and
-        # holds a second gradient. Turn it on when `wait_seconds` is well over a tenth of a step.
-        # See journal/hiding-the-sum.md.
+        # With four micro-batches it raised goodput from 86% to 95%. Off since it sends 1.6 times
+        # the bytes, and holds a second gradient and residual. Turn it on when `ringsum plan` says
+        # that it pays. See journal/two-parts-in-one-round.md.
+        two_rounds: bool = False,
         carry: bool = False,
     ) -> None:
         """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if any.
@@ -241,7 +238,8 @@ class Job:
             batches_per_step: Or how many the whole job has, on average, whichever workers are
                 there. It may be a function of the step.
             step_seconds: Or for how long each worker takes batches.
-            carry: The last of them is computed while the sum travels, and counts in the next step.
+            two_rounds: The first half of them is summed while the rest are computed.
+            carry: An earlier release had it in place of `two_rounds`. It is refused.
 
         Raises:
             JobError: The script has raised, or broken a rule. Uncaught, it exits with code 70.
@@ -255,11 +253,13 @@ class Job:
         is_endless = all(source.is_endless for source in data.sources)
         if is_endless and (epochs or any(task.epochs for task in self._tasks.values())):
             raise JobError("an endless stream has no epochs; give steps= in place of epochs=")
-        ways = [micro_batches != 1 or carry, batches_per_step is not None, step_seconds is not None]
+        ways = [micro_batches != 1, batches_per_step is not None, step_seconds is not None]
         if sum(ways) > 1:
             raise JobError("give only one of micro_batches=, batches_per_step= and step_seconds=")
         if step_seconds is not None and not 0 < number(step_seconds) < math.inf:
             raise JobError(f"step_seconds must be above 0, and is {step_seconds!r}")
+        # A drill compares runs, which must repeat.
+        step_seconds = float(step_seconds) if step_seconds and not self._drill else None
         if not callable(batches_per_step):
             batches_per_step = whole_or_none("batches_per_step", batches_per_step)
         recipe = Recipe(
@@ -275,16 +275,16 @@ class Job:
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
             batches_per_step,
-            None
-            if self._drill or not step_seconds
-            else float(step_seconds),  # A drill must repeat.
-            bool(carry),
+            step_seconds,
+            bool(two_rounds),
             **self._settings,
             processes=replica.size if replica else 1,
             rank=replica.rank if replica else 0,
         )
-        if carry and (recipe.micro_batches < LEAST_BATCHES or len(recipe.turns) > 1):
-            raise JobError(f"carry=True needs one loss, and micro_batches={LEAST_BATCHES} or more")
+        if carry:
+            raise JobError("replace carry=True by two_rounds=True. The checkpoints resume with it")
+        if two_rounds and not any(ways):
+            raise JobError("two_rounds=True needs micro_batches=2 or more")
         if not any(layer.training for layer in self._objects["model"].modules()):
             logger.warning("the model trains in eval() mode; call model.train() before job.run()")
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
@@ -328,7 +328,7 @@ class Job:
 
     @property
     def total_weight(self) -> float:
-        """The sum of the weights of the steps that `step` counts, as for a schedule by frames."""
+        """The sum of the weights of the steps so far, as for a schedule by frames."""
         self._check_process()
         total = self._running[0].course.total_weight if self._running else 0.0
         if total is None:
@@ -396,18 +396,6 @@ class Job:
         for seat, *batch in update.counted.tolist():
             members.setdefault(update.seats[seat], []).append(BatchId(*batch))
         return members
-
-    @property
-    def carried(self) -> list[BatchId]:
-        """Those of the batches that were computed in the step before, under `carry=True`."""
-        update = self._update("carried")
-        firsts = update.counted[np.searchsorted(update.counted[:, 0], np.sort(update.carriers))]
-        return [BatchId(*row) for row in firsts[:, 1:].tolist()]
-
-    @property
-    def is_spike(self) -> bool:
-        """Under `carry=True`, this step's gradient is too large to stand in for a carried batch."""
-        return self._update("is_spike").is_spike
 
     def discard(self) -> None:
         """Says that this step's gradient is not applied, so no later step has a trace of it."""

@@ -26,6 +26,7 @@ from ringsum.core.joining import join
 from ringsum.core.outputs import Memory, Outputs
 from ringsum.core.pending import Pending
 from ringsum.core.reporting import report_stuck
+from ringsum.core.ring import Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Array, Step
 from ringsum.core.widths import TRAINING_TUNING
@@ -45,6 +46,9 @@ logger = logging.getLogger("ringsum")
 
 _LEAST_LOSS_SCALE = 1e-30
 """Much lower, and unscaling would itself overflow, on the healthy workers too."""
+
+LATE, LATE_MARK = "(late) ", "+"
+"""Before the name of a parameter that is handed in after its twin, and before the ring's name."""
 
 T = TypeVar("T")
 Outcome = Step | BadInput
@@ -73,7 +77,8 @@ class Exchange:
         check_parameters(parameters)
         _refuse_a_second_model(settings)
         self._parameters = parameters
-        self._quorum_timeout = quorum_timeout
+        self._quorum_timeout, settings = quorum_timeout, dict(settings)
+        self._when_stuck: Callable[[Ring], None] = settings.pop("when_stuck", lambda _: None)
         self._names = ring_names(parameters)
         self._tables = tables_of(module, self._names)
         self._pending: Pending | None = None
@@ -96,6 +101,9 @@ class Exchange:
         self._by_name = {name: p for p, name in self._names.items() if p not in self._tables}
         """Those whose averages the bridge takes."""
         self._values = sum(parameter.numel() for parameter in self._by_name.values())
+        halved = (p for name, p in parameters.items() if name.startswith(LATE))
+        self._early_values = sum(parameter.numel() for parameter in halved)
+        self._late_values = self._values - self._early_values
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: list[tuple[Mapping[str, Memory], float]] = []
         self._into: dict[str, Tensor] = {}
@@ -226,11 +234,11 @@ class Exchange:
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
-        self._expects_all = self._has_gradients and self.bridge.expect_all(self._by_name)
+        self._expect_all()
         if not isinstance(self.bridge, HostBridge):
             return _core.Bucket(running, self._mark, self._add_collected)
         if self._pending and self._expects_all:
-            terms = self._lacking, self._add_collected, self._factor, self._values
+            terms = self._lacking, self._add_collected, self._factor, self._late_values
             self._lender = _core.Lender(self.ring._core, LENDING, *terms)
             self._pending.add_by(self._lender.repeat)
         return _core.Bucket(running, None, self._lender or self._add_collected)
@@ -245,6 +253,16 @@ class Exchange:
             self._into[self._names[parameter]] = into
         if gradient is not None and self._has_gradients:
             self._add([parameter], [gradient], [self.bridge.mark()])
+
+    def add_early(self, parameters: Sequence[Tensor]) -> None:
+        """Before `handing_in`, for those that get no more gradient in this step."""
+        assert self._pending is not None
+        self._expect_all()
+        unused = [self._names[parameter] for parameter in parameters if parameter.grad is None]
+        self._pending._omit(unused)
+        for parameter in parameters:
+            self.add(parameter, parameter.grad)
+        self._send_bucket()
 
     def add_all(
         self,
@@ -446,8 +464,9 @@ class Exchange:
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
         if not self._lender:  # Beside its gradients, the rest are too few to wait for.
-            added = self._values_added
-            self._bucket_ends = added + _core.bucket_values(added, self._values)
+            added, early = self._values_added, self._early_values
+            part = (added, early) if added < early else (added - early, self._late_values)
+            self._bucket_ends = added + _core.bucket_values(*part)
         for name in () if self._expects_all else bucket:
             self._expect(self._by_name[name], name)
         if bucket:
@@ -472,6 +491,10 @@ class Exchange:
         closed = self.bridge.close()
         self._loss_scale = None
         return closed
+
+    def _expect_all(self) -> None:
+        if self._has_gradients and not self._expects_all:
+            self._expects_all = self.bridge.expect_all(self._by_name)
 
     def _expect(self, parameter: Tensor, name: str) -> None:
         if (into := self._into.get(name)) is not None and into.is_contiguous():
@@ -519,6 +542,7 @@ class Exchange:
                 except StaleGradient:
                     self.withdraw()
                 except (StepAborted, OutcomeUnknown) as error:
+                    self._when_stuck(self.ring)  # First, since a launcher may end a stuck worker.
                     # A worker that the ring needs may take longer than that to fetch the model.
                     quiet, now = self.ring._core.seconds_since_transfer(), time.monotonic()
                     if min(now - began, quiet) > self._quorum_timeout:
@@ -534,8 +558,10 @@ class Exchange:
 
 def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:
     """The ring sorts tensors by name and sends the last first, as backward yields them."""
-    digits = len(str(len(parameters)))
-    return {p: f"{at:0{digits}}:{name}" for at, (name, p) in enumerate(parameters.items())}
+    plain = dict.fromkeys(name.removeprefix(LATE) for name in parameters)
+    names = {name: f"{at:0{len(str(len(plain)))}}:{name}" for at, name in enumerate(plain)}
+    names |= {LATE + name: LATE_MARK + its for name, its in names.items()}
+    return {parameter: names[name] for name, parameter in parameters.items()}
 
 
 def _refuse_a_second_model(given: Mapping[str, Any]) -> None:

@@ -13,6 +13,7 @@ use crate::layout::Run;
 use crate::mask::Mask;
 use crate::mask_code::MaskCode;
 use crate::random::Key;
+use crate::simd::{Line, prefetch};
 use crate::tile::{Format, TileCodec};
 use crate::tiling::Window;
 
@@ -114,6 +115,7 @@ impl<'a> Writer<'a> {
         let (format, key) = self.context.tile(run, window);
         self.context.masks.write(mask, full, &mut self.context.bits);
         let codec = (mask.count > 0).then(|| TileCodec::new(format, mask, full, key))?;
+        fetch_after(&self.room[self.used..], codec.len());
         Some((codec, self.take(codec.len())))
     }
 
@@ -203,6 +205,15 @@ impl<'a> Reader<'a> {
         let (format, key) = self.context.tile(run, window);
         let mask = self.context.masks.read(full, &mut self.context.bits);
         let codec = (mask.count > 0).then(|| TileCodec::new(format, mask, full, key))?;
+        fetch_after(self.rest, codec.len());
         self.rest.split_off(..codec.len()).filter(|_| self.counts).map(|bytes| (codec, bytes))
+    }
+}
+
+/// Asks for the tile after the one of this length, which is likely to be as long.
+#[inline(always)]
+fn fetch_after(bytes: &[u8], len: usize) {
+    for at in (len..2 * len).step_by(size_of::<Line>()) {
+        prefetch(bytes.as_ptr().wrapping_add(at));
     }
 }

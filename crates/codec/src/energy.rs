@@ -6,7 +6,7 @@ use crate::memory::{Row, times, to_floats};
 use crate::simd::{LANES, Vector, fence, inlined, rarely};
 
 /// Energies that float32 adds up accurately.
-const ORDINARY: Range<f64> = power_of_two(-80)..power_of_two(127);
+pub const ORDINARY: Range<f64> = power_of_two(-80)..power_of_two(127);
 
 pub const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)

@@ -1,7 +1,7 @@
 //! What a worker does to each compressed tile: it adds up, pays, compresses, and books the error.
 
 use crate::accounts::{Balance, Reading, Totals};
-use crate::energy::{Factor, Total};
+use crate::energy::{Factor, ORDINARY, Total};
 use crate::frame::Frame;
 use crate::header;
 use crate::job::{Input, Job, Outcome, Scratch, Survey};
@@ -200,12 +200,15 @@ fn pay<V: Vector>(
         }
         let waits =
             inlined!(move |row| only(accounts.row::<V>(window, row).residual, !mask.rows[row]));
-        let has_zeros = !frame.is_usual && mask.count < window.len();
+        let read = totals.finish(run, window, accounts.residual);
+        // Beside a residual of ordinary size, squares that underflow count for nothing.
+        let may_wait =
+            !frame.is_usual && (waiting.get() != 0.0 || !ORDINARY.contains(&read.residual_energy));
         Paid {
             columns,
-            read: totals.finish(run, window, accounts.residual),
+            read,
             recent_energy: recents.get(),
-            waiting_energy: if has_zeros { waiting.energy_of(window.height, waits) } else { 0.0 },
+            waiting_energy: if may_wait { waiting.energy_of(window.height, waits) } else { 0.0 },
         }
     });
     Frame::run::<V, _, _>(window, mask, factors, pass)

@@ -1,17 +1,22 @@
 //! Writes the masks of a tensor's tiles in few bits, and reads them again.
 //!
 //! A tile with no zeros takes one bit, which is 0. An empty one takes two, and one like the last
-//! three. Any other lists its live rows and columns, and then the rows that have further zeros:
-//! each in its shortest form, or all with a bit for each value.
+//! three. Any other lists its live rows and columns. If they cross at further zeros, it goes on with
+//! the shortest of three lists of places, or else with a bit for each value.
 
-use crate::bits::{Bits, places};
-use crate::mask::Mask;
+use crate::bits::{Bits, ones, places};
+use crate::mask::{Mask, Rows};
 use crate::tiling::SIDE;
 
-/// A row is told by one of three short lists of places, or else by a bit for each value.
+/// The lists are of the zeros, of the live values, and of the edges between the two.
+const ZEROS: u64 = 0;
+const LIVE: u64 = 1;
+const EDGES: u64 = 2;
+const NO_LIST: u64 = 3;
 const KIND_BITS: usize = 2;
-const COUNT_BITS: usize = 4;
-const PLACE_BITS: usize = 6;
+/// An entry has a column, and then a bit that is set if its row has more entries.
+const ENTRY_BITS: usize = 7;
+const ENTRIES_IN_A_WORD: usize = 64 / ENTRY_BITS;
 
 /// It remembers the last mask that was spelled out.
 pub struct MaskCode(Mask);
@@ -36,24 +41,26 @@ impl MaskCode {
                 bits.push(live, all.count_ones() as usize);
             }
         }
-        let crossing = |row: usize| mask.live_columns & full.rows[row];
-        if !bits.push_flag(places(mask.live_rows).any(|row| mask.rows[row] != crossing(row))) {
+        let crossings = crossings(mask.live_rows, mask.live_columns, full);
+        if !bits.push_flag(crossings != mask.rows) {
             return;
         }
-        let cost = |row: usize| {
-            row_len(mask.rows[row], crossing(row)) as isize - reach(crossing(row)) as isize
-        };
-        if bits.push_flag(places(mask.live_rows).map(cost).sum::<isize>() >= 0) {
-            if mask.live_rows == u64::MAX && reach(crossing(SIDE - 1)) == SIDE {
-                return bits.push_words(&mask.rows);
-            }
-            return places(mask.live_rows)
-                .for_each(|row| bits.push(mask.rows[row], reach(crossing(row))));
+        let (mut lists, mut counts) = ([mask.rows; 3], [0; 3]);
+        for row in 0..SIDE {
+            lists[ZEROS as usize][row] ^= crossings[row];
+            lists[EDGES as usize][row] ^= mask.rows[row] << 1;
+            (0..3).for_each(|kind| counts[kind] += lists[kind][row].count_ones() as usize);
         }
-        for row in places(mask.live_rows) {
-            if bits.push_flag(mask.rows[row] != crossing(row)) {
-                write_row(mask.rows[row], crossing(row), bits);
-            }
+        let kind = (0..3).min_by_key(|&kind| counts[kind]).expect("there are three");
+        let (height, width) = (mask.live_rows.count_ones() as usize, reach(mask.live_columns));
+        if reach(mask.live_rows) + ENTRY_BITS * counts[kind] < height * width {
+            bits.push(kind as u64, KIND_BITS);
+            return write_list(&lists[kind], reach(mask.live_rows), bits);
+        }
+        bits.push(NO_LIST, KIND_BITS);
+        match height * width == SIDE * SIDE {
+            true => bits.push_words(&mask.rows),
+            false => places(mask.live_rows).for_each(|row| bits.push(mask.rows[row], width)),
         }
     }
 
@@ -72,18 +79,23 @@ impl MaskCode {
         }
         let [live_rows, live_columns] = [full.live_rows, full.live_columns]
             .map(|all| if bits.take_flag() { bits.take(all.count_ones() as usize) } else { all });
-        let (mut rows, is_scattered) = ([0; SIDE], bits.take_flag());
-        let is_plain = is_scattered && bits.take_flag();
-        if is_plain && live_rows == u64::MAX && reach(live_columns & full.rows[SIDE - 1]) == SIDE {
-            rows = bits.take_words().map(|row| row & live_columns);
-        } else {
-            for row in places(live_rows) {
-                rows[row] = live_columns & full.rows[row];
-                if is_plain {
-                    rows[row] &= bits.take(reach(rows[row]));
-                } else if is_scattered && bits.take_flag() {
-                    rows[row] &= read_row(rows[row], bits);
-                }
+        let mut rows = crossings(live_rows, live_columns, full);
+        if bits.take_flag() {
+            let (kind, width) = (bits.take(KIND_BITS), reach(live_columns));
+            let mut told = [0; SIDE];
+            match kind {
+                NO_LIST if live_rows == u64::MAX && width == SIDE => told = bits.take_words(),
+                NO_LIST => places(live_rows).for_each(|row| told[row] = bits.take(width)),
+                _ => read_list(&mut told, reach(live_rows), bits),
+            }
+            for row in 0..SIDE {
+                rows[row] &= match kind {
+                    ZEROS => !told[row],
+                    LIVE | NO_LIST => told[row],
+                    _ => [1, 2, 4, 8, 16, 32]
+                        .into_iter()
+                        .fold(told[row], |live, shift| live ^ live << shift),
+                };
             }
         }
         self.0 = Mask::new(rows);
@@ -91,44 +103,47 @@ impl MaskCode {
     }
 }
 
-/// The bits that a row takes by itself, with its flags.
+/// The values of a tile at which these rows and columns cross.
 #[inline(always)]
-fn row_len(live: u64, all: u64) -> usize {
-    let count =
-        (all ^ live).count_ones().min(live.count_ones()).min((live ^ live << 1).count_ones());
-    if live == all {
-        1
-    } else {
-        2 + reach(all).min(KIND_BITS + COUNT_BITS + PLACE_BITS * count as usize)
+fn crossings(rows: u64, columns: u64, full: &Mask) -> Rows {
+    let mut crossings = full.rows;
+    for row in 0..SIDE {
+        crossings[row] &= columns & (rows >> row & 1).wrapping_neg();
     }
+    crossings
 }
 
-/// The lists are of the zeros among `all`, of the live values, and of the edges between the two.
-fn write_row(live: u64, all: u64, bits: &mut Bits) {
-    let lists = [all ^ live, live, live ^ live << 1].into_iter().zip(0..);
-    let (list, kind) = lists.min_by_key(|(list, _)| list.count_ones()).expect("there are three");
-    let count = list.count_ones() as usize;
-    if bits.push_flag(KIND_BITS + COUNT_BITS + PLACE_BITS * count < reach(all)) {
-        let (mut code, mut len) = (kind | (count as u64) << KIND_BITS, KIND_BITS + COUNT_BITS);
-        for place in places(list) {
-            (code, len) = (code | (place as u64) << len, len + PLACE_BITS);
+/// A bit for each of the first `height` rows that has entries, and then all the entries. The loops
+/// here and in [`read_list`] have no branch for a row's end, which a processor could not foresee.
+#[inline(always)]
+fn write_list(list: &Rows, height: usize, bits: &mut Bits) {
+    let mut rows = (0..SIDE).fold(0, |rows, row| rows | u64::from(list[row] != 0) << row);
+    bits.push(rows, height);
+    let mut written = 0;
+    while rows != 0 {
+        let (mut word, mut len) = (0, 0);
+        while rows != 0 && len < ENTRIES_IN_A_WORD * ENTRY_BITS {
+            let left = list[rows.trailing_zeros() as usize] ^ written;
+            let has_more = u64::from(left & (left - 1) != 0);
+            word |= (u64::from(left.trailing_zeros()) | has_more << (ENTRY_BITS - 1)) << len;
+            written = (written | left & left.wrapping_neg()) & has_more.wrapping_neg();
+            (rows, len) = (rows & (rows - (1 - has_more)), len + ENTRY_BITS);
         }
-        bits.push(code, len);
-    } else {
-        bits.push(live, reach(all));
+        bits.push(word, len);
     }
 }
 
-fn read_row(all: u64, bits: &mut Bits) -> u64 {
-    if !bits.take_flag() {
-        return bits.take(reach(all));
-    }
-    let kind = bits.take(KIND_BITS);
-    let list = (0..bits.take(COUNT_BITS)).fold(0, |list, _| list | 1 << bits.take(PLACE_BITS));
-    match kind {
-        0 => all ^ list,
-        1 => list,
-        _ => places(list).fold(0, |live, edge| live ^ u64::MAX << edge),
+#[inline(always)]
+fn read_list(list: &mut Rows, height: usize, bits: &mut Bits) {
+    let mut rows = bits.take(height);
+    while rows != 0 {
+        let (mut word, mut left) = (bits.take(ENTRIES_IN_A_WORD * ENTRY_BITS), ENTRIES_IN_A_WORD);
+        while rows != 0 && left > 0 {
+            list[rows.trailing_zeros() as usize] |= 1 << (word & ones(ENTRY_BITS - 1));
+            rows &= rows - (!word >> (ENTRY_BITS - 1) & 1);
+            (word, left) = (word >> ENTRY_BITS, left - 1);
+        }
+        bits.at -= left * ENTRY_BITS;
     }
 }
 

@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x33ff_29ce_0815_de1c, "{found:x}");
+    assert!(found == 0x93c2_4a22_c298_8207, "{found:x}");
 }
 
 #[test]

@@ -57,9 +57,11 @@ impl Sketch {
                 unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {
                     sums[i] = sums[i].mul_add(V::load(&signs[i].0), V::load(&lines[i].0));
                 });
-                // One vector a turn moves its lanes, and all move up.
-                let wrapped = sums[7].exchange(1 + turn % 15);
-                sums = [wrapped, sums[0], sums[1], sums[2], sums[3], sums[4], sums[5], sums[6]];
+                // All move up. Those that enter a new row move their lanes too, by a Gray code, so
+                // that no two values of a column share a bucket.
+                let distance = 1 << (turn / 4 + 1).trailing_zeros();
+                let [a, b, c, d, e, f, g, h] = sums;
+                sums = [h.exchange(distance), a, b, c, d.exchange(distance), e, f, g];
             }
             let signs = [next_signs(), next_signs()];
             unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {

@@ -32,7 +32,7 @@ pub type Tile = [Line; SIDE * ACROSS];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tiling {
-    /// The length of a row. Only if that is at most [`SIDE`] may the last row be shorter.
+    /// The length of a row. The last may be shorter.
     pub columns: usize,
     /// The rows of each block but the last.
     pub rows: usize,
@@ -58,8 +58,15 @@ impl Tiling {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
-        let columns = if columns < SIDE / 2 { SIDE / columns * columns } else { columns };
-        let height = shape.iter().product::<usize>() / columns;
+        // Enough of them to fill whole tiles are faster, but need a long tensor.
+        let (len, whole) =
+            (shape.iter().product::<usize>(), SIDE * (columns >> columns.trailing_zeros()));
+        let columns = match columns < SIDE / 2 {
+            true if len >= SIDE * whole => whole,
+            true => SIDE / columns * columns,
+            false => columns,
+        };
+        let height = len / columns;
         if height < LEAST_ROWS {
             return Self::VECTOR;
         }
@@ -150,24 +157,29 @@ impl Iterator for Windows {
         if len == 0 {
             return None;
         }
-        let height = len.div_ceil(tiling.columns);
-        let width = (tiling.columns.min(len) - column).min(SIDE);
-        let last_width = width.min(len - (height - 1) * tiling.columns);
+        let (whole_rows, rest) = (len / tiling.columns, len % tiling.columns);
+        let (columns, short) = (tiling.columns.min(len), rest.saturating_sub(column).min(SIDE));
+        let width = (columns - column).min(SIDE);
+        let (height, last_width) =
+            if short > 0 { (whole_rows + 1, short) } else { (whole_rows, width) };
         self.column += SIDE;
-        if self.column >= tiling.columns {
+        if self.column >= columns {
             (self.block_start, self.column) = (block_start + len, 0);
         }
-        let (start, packed_start) = (block_start + column, block_start + column * height);
+        let start = block_start + column;
+        let packed_start = block_start + column * whole_rows + column.min(rest);
         Some(Window { start, stride: tiling.columns, height, width, last_width, packed_start })
     }
 }
 
 #[test]
 fn tiles_cover_every_value_once_in_place_and_packed() {
-    let shapes: [&[usize]; 10] = [
+    let shapes: [&[usize]; 12] = [
         &[],
         &[5000],
         &[1000, 9],
+        &[4110, 9],
+        &[5000, 9],
         &[130, 33],
         &[65, 65],
         &[23, 300],

@@ -30,7 +30,9 @@ fn draw(key: u64, position: u64) -> u64 {
 /// For each tile, where its 64 x 64 values lie in the tensor. Then the bits of a column's scale.
 fn tiles(shape: [usize; 2]) -> (Vec<Vec<Option<usize>>>, usize) {
     let len = shape[0] * shape[1];
-    let columns = if shape[1] < 32 { SIDE / shape[1] * shape[1] } else { shape[1] };
+    let whole = (SIDE..).step_by(SIDE).find(|columns| columns % shape[1] == 0).unwrap();
+    let folded = if len >= SIDE * whole { whole } else { SIDE / shape[1] * shape[1] };
+    let columns = if shape[1] < 32 { folded } else { shape[1] };
     let column_bits = match len / columns {
         0..2 => 0,
         2..24 => 2,
@@ -39,7 +41,7 @@ fn tiles(shape: [usize; 2]) -> (Vec<Vec<Option<usize>>>, usize) {
     let columns = if column_bits == 0 { SIDE } else { columns };
     let mut tiles = Vec::new();
     for top in (0..len.div_ceil(columns)).step_by(SIDE) {
-        for left in (0..columns).step_by(SIDE) {
+        for left in (0..columns.min(len - top * columns)).step_by(SIDE) {
             let place = |at: usize| {
                 let (row, column) = (top + at / SIDE, left + at % SIDE);
                 Some(row * columns + column).filter(|&place| column < columns && place < len)
@@ -137,8 +139,18 @@ fn put(tile: &[f32], places: &[Option<usize>], tensor: &mut [f32]) {
         .for_each(|(&value, place)| place.iter().for_each(|&at| tensor[at] = value));
 }
 
-const SHAPES: [[usize; 2]; 9] =
-    [[64, 128], [70, 100], [500, 9], [3, 130], [17, 64], [1, 9], [1, 200], [1, 4700], [40, 33]];
+const SHAPES: [[usize; 2]; 10] = [
+    [64, 128],
+    [70, 100],
+    [500, 9],
+    [4120, 3],
+    [3, 130],
+    [17, 64],
+    [1, 9],
+    [1, 200],
+    [1, 4700],
+    [40, 33],
+];
 
 #[test]
 fn dense_tensors_of_any_shape_give_the_references_bits() {

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 # All in gradients. In a flush, one step's messages are as large as the gradient itself.
-# The residual has two versions, each in float32 with a second account in bfloat16.
-_RESIDUAL = 3
+# The residual has two versions, each in float32 with a second account of one byte a value.
+_RESIDUAL = 2.5
 _SUMS = 1
 _LOCAL_SUM = 1
 _WIDEST_MESSAGES = 1.3

@@ -39,8 +39,9 @@ fn narrow_first_hops_make_it_16x_and_stay_balanced() {
 
 #[test]
 fn equal_racks_are_loaded_equally() {
-    for schedule in [Flat, Nested, Direct] {
-        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.006);
+    // The budget may give only some racks their last bit.
+    for (schedule, imbalance) in [(Flat, 1.005), (Nested, 1.012), (Direct, 1.008)] {
+        assert!(cost(&[16; 16], schedule, VALUES).imbalance < imbalance);
     }
 }
 

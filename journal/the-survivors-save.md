@@ -15,6 +15,7 @@ A committed step is final, so the survivors' state is a true past of their run, 
 
 1. **Write.** A `Job` whose ring has refused a step asks it for the survivors: those within reach that have the same last step. They
    write the files of an ordinary checkpoint, with no round. The files are cut as for the last crew, so survivors that disagree on who is left still write the same ones. Each takes every n-th share, and after each deadline its neighbour's too.
+   The first survivor first writes the training log's last records, since their scribe may be dead, and a resume would not make them again.
 2. **Agree.** Each file is named by its hash. The first four survivors each try to create an *offer*, which lists all files and is named
    by their hashes. One that finds it there has the same state as another. It waits until all files exist, and then creates the mark *whole*. A lone survivor does both.
 3. **Adopt.** The next launch, once it has found the lease lapsed, appends the entry that the run itself would have written, and then its claim.
@@ -38,4 +39,3 @@ A committed step is final, so the survivors' state is a true past of their run, 
 - Each time that a ring sticks at a new step, one more save lies in the folder until the next checkpoint.
 - Sharded replicas do not save: all processes would have to take part, and only the first hears of the refusal.
 - The survivors' residuals are written off with those of the dead, since an owed round needs a ring.
-- The training log may lack the last steps' records, if their scribe died.

@@ -63,6 +63,22 @@ def test_the_next_launch_goes_on_from_the_survivors_last_step(launch, number, ca
     assert not leftovers(crew.folder / "exp")
 
 
+def test_the_survivors_write_the_records_that_a_dead_scribe_has_not(launch):
+    class SlowScribe(Halved):
+        def record(self, kind, /, **values):
+            if kind == "log" and self.name == "w0" and self.job.step >= STEP - 1:
+                until(Path("never").exists)
+            super().record(kind, **values)
+
+    crew = launch(variant(SlowScribe, options=Halved.options | {"save_every": None}), 4)
+    crew.wait_for(lambda: sum(each["step"] == STEP - 1 for each in crew.events("update")) == 4)
+    for name in "w0", "w2":
+        crew.signal(name, SIGKILL)
+    (crew.folder / "struck").touch()
+    crew.wait_for(lambda: SAVED in crew.output("w3"))
+    assert {each["step"] for each in crew.events("log") if "loss" in each} >= {*range(1, STEP + 1)}
+
+
 def test_a_surviving_replica_saves_what_its_first_process_holds(replicas):
     class HalvedReplicas(OnReplicas, Halved):
         def at(self, place):

@@ -138,6 +138,16 @@ class Log:
         elif time.monotonic() >= self._rests_until:
             self._write(course.round)
 
+    def write_what_is_owed(self) -> None:
+        """For a save without rounds, since no round can replace a scribe that has died."""
+        is_scribe = self._writer is not None
+        self._write(self._course.round)
+        writer = self._writer
+        while writer and writer.done < writer.given and not writer.is_stuck:
+            writer.join(0.01)
+        if not is_scribe:
+            self._resign()
+
     def close(self) -> None:
         if not (writer := self._writer):
             return

@@ -315,6 +315,8 @@ class Rounds:
 
         @contextmanager
         def saving() -> Iterator[dict[str, Any]]:
+            if (ring.survivors() or [""])[0] == ring.name:  # The save lacks its share till then.
+                self._machine.log.write_what_is_owed()
             with self._machine.saving_aside(ring.state_dict()) as info:
                 yield info | {"workers": self._watchdog.workers}
 

@@ -91,7 +91,7 @@ class Row:
 
 
 ONE_PASS = Row(0.96, workers=256, values=2_400_000)
-FOUR_PASSES = Row(0.86, workers=64, values=9_600_000, micro_batches=4)
+FOUR_PASSES = Row(0.86, workers=64, values=4_800_000, micro_batches=4)
 UNEVEN = Row(0.95, 64, 16_384, micro_batches=4, data=speech, cost=SpeechCost(0.4, 0.6, 0), steps=20)
 """Its batches' costs vary by 25%."""
 NOISY = replace(UNEVEN, goal=0.9, data=even_data, cost=noisy_cost, run={"step_seconds": 1.73})
@@ -100,10 +100,11 @@ SPEECH = replace(UNEVEN, goal=0.84, workers=24, values=9_600_000, cost=SpeechCos
 ROWS = {
     "one-pass": ONE_PASS,
     "four-passes": FOUR_PASSES,
-    "carry": replace(FOUR_PASSES, goal=0.96, run={"carry": True}),
+    "two-rounds": replace(FOUR_PASSES, goal=0.96, run={"two_rounds": True}),
     "uneven": UNEVEN,
     "uneven-by-items": replace(UNEVEN, cost=SpeechCost(0.7, 0, 0.3)),
     "uneven-constant": replace(UNEVEN, run={"batches_per_step": 250}),
     "noisy": NOISY,
     "speech": SPEECH,
+    "speech-two-rounds": replace(SPEECH, goal=0.92, run={"two_rounds": True}),
 }

@@ -81,8 +81,10 @@ def test_survivors_take_a_dead_workers_share_of_each_step(launch, kind):
 
 
 @KINDS
-def test_a_worker_stops_at_the_deadline_and_a_dropped_pass_leaves_no_trace(launch, kind):
-    crew = launch(variant(Clocked, data=data_of(kind), options=REPEATABLE), 2).ends()
+@pytest.mark.parametrize("halves", [False, True])
+def test_a_worker_stops_at_the_deadline_and_a_dropped_pass_leaves_no_trace(launch, kind, halves):
+    script = variant(Clocked, data=data_of(kind), options=REPEATABLE, two_rounds=halves)
+    crew = launch(script, 2).ends()
     check_each_item_once(crew, 2)
     check_against_plain_pytorch(crew)
     items = dict(each for event in history(crew) for each in event["batches"])
@@ -113,7 +115,8 @@ def test_a_batch_that_outlasts_the_deadline_has_a_step_to_itself(launch):
 @KINDS
 @pytest.mark.parametrize("way", [{"batches_per_step": 9}, {"step_seconds": 14.0}], ids=str)
 def test_replicas_share_a_step_or_a_deadline(replicas, layout, kind, way):
-    crew = replicas(variant(ClockedReplicas, data=data_of(kind), way=way), layout, 2, 2).ends()
+    script = variant(ClockedReplicas, data=data_of(kind), way=way, two_rounds=kind == "stream")
+    crew = replicas(script, layout, 2, 2).ends()
     check_each_item_once(crew, 2)
     check_against_plain_pytorch(crew)
 

@@ -2,7 +2,6 @@
 
 2 bytes   for each process: how many draws it has taken
 4         for each process: the seconds that a batch took, or 0
-1         for each process: its first batch was carried
 1         flags
 8         four digests of its state
 4         the round up to which it has written the log
@@ -65,7 +64,6 @@ class Note:
     """The training batches that this process has computed. They are not sent."""
     taken: int = 0
     seconds: float = 0.0
-    is_carried: bool = False
     parts: Sequence["Note"] = ()
     """Of a replica's note: those of its processes."""
 
@@ -98,7 +96,7 @@ def joined(notes: Sequence[Note], *, is_sharded: bool) -> Note:
 class Format:
     def __init__(self, processes: int, *, is_indexed: bool) -> None:
         self.processes, self.draw_size = processes, 0 if is_indexed else _DRAW.itemsize
-        each = [("taken", "<u2"), ("seconds", "<f4"), ("is_carried", "?")]
+        each = [("taken", "<u2"), ("seconds", "<f4")]
         fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
         self.head = np.dtype([(*field, (processes,)) for field in each] + fields)
 
@@ -107,8 +105,7 @@ class Format:
         head["flags"] = note.flags | (Flag.HAS_DETAILS if note.details else 0)
         head["digests"], head["logged"] = note.digests, note.logged
         for rank, part in enumerate(note.parts or [note]):
-            for key in "taken", "seconds", "is_carried":
-                head[key][rank] = getattr(part, key)
+            head["taken"][rank], head["seconds"][rank] = part.taken, part.seconds
             own = np.zeros(part.taken if self.draw_size else 0, _DRAW)
             if part.ended is not None and part.checksums is not None:
                 own["ended"], own["checksum"] = part.ended[: len(own)], part.checksums[: len(own)]

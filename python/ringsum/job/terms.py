@@ -20,7 +20,8 @@ from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.recipe import Recipe
 
-_SETTINGS = "steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "carry", "exact_saves"
+_SETTINGS = ["steps", "epochs", "micro_batches", "loss_scale", "max_dropped", "two_rounds"]
+_SETTINGS += ["exact_saves"]
 
 
 class Terms:

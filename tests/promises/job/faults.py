@@ -69,6 +69,14 @@ def freeze(whom, world, victim, dice):
         each.send(signal.SIGCONT)
 
 
+def power_cut(world, victim, dice):
+    """Most fall silent for long enough that the rest may save, and then all start again."""
+    launch = world.launch
+    launch.send(signal.SIGSTOP, some(world, victim, dice))
+    yield dice.uniform(4, 14)
+    launch.kill(launch.names, 0)
+
+
 def one_process(first, then, world, victim, dice):
     """The one that a trap has caught, if any."""
     with suppress(psutil.Error, IndexError):
@@ -273,6 +281,7 @@ FAULTS = {
     "terminate_all": (partial(terminate, everyone), 2),
     "freeze": (partial(freeze, one), 12),
     "freeze_all": (partial(freeze, everyone), 1),
+    "power_cut": (power_cut, 2),
     "stall": (stall, 5),
     "twin": (twin, 2),
     "cut": (partial(cut, one), 10),

@@ -4,6 +4,7 @@ To measure another release, copy this folder into its checkout.
 """
 
 import json
+import math
 import pickle
 import statistics
 import sys
@@ -24,8 +25,8 @@ from benchmarks.goodput.rows import ROWS, STEP_SECONDS, Row
 
 MOST_STEP = 1.05 * STEP_SECONDS
 """Of compute for each worker, on average. Larger steps would hide the sum for nothing."""
-MOST_ERROR = 1.5
-"""Of a mean, relative to its norm. Noise of 1 bit has about 1, and a lost divisor far more."""
+MOST_ERROR, LEAST_COSINE = 2.0, 0.25
+"""Of a mean, against the true one. Chance gives a cosine of 0.06, and a lost divisor any error."""
 
 Steps = dict[int, list[dict[str, Any]]]
 
@@ -49,7 +50,16 @@ def run(row: Row, seed: int) -> Steps:
         items = {tuple(batch): its for batch, its in lines_of(folder, "batches")}
         for line in (line for lines in steps.values() for line in lines if "batches" in line):
             line["batches"] = [items[tuple(batch)] for batch in line["batches"]]
+        show_split([each["ringsum"] for each in lines_of(folder, "log")][row.warm_up :])
         return steps
+
+
+def show_split(logged: list[dict[str, float]]) -> None:
+    """Earlier releases log none of it."""
+    keys = [f"{part}_seconds" for part in ("data", "compute", "others", "sum", "update")]
+    if logged := [each for each in logged if each.get(keys[0], math.nan) >= 0]:
+        medians = (1e3 * statistics.median(each[key] for each in logged) for key in keys)
+        print("ms:", *(f"{key[:-8]} {ms:.0f}," for key, ms in zip(keys, medians, strict=True)))
 
 
 def say(name: str, line: str, is_error: bool) -> None:
@@ -83,7 +93,7 @@ def wrong_answers(row: Row, seed: int, steps: Steps) -> list[str]:
         cost = sum(row.cost(row, seed, items) for items in line["batches"])
         if abs(line["seconds"] - cost) > 1e-3 * cost:
             wrong.append(f"the batches of step {step} have not cost what their data says")
-        if not line["error"] < MOST_ERROR:
+        if not (line["error"] < MOST_ERROR and line["cosine"] > LEAST_COSINE):
             wrong.append(f"the mean of step {step} is off by {line['error']:.2f} of its norm")
     if max(counts.values(), default=0) > 1:
         wrong.append("an item has counted twice")

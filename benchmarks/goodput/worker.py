@@ -52,7 +52,7 @@ def backward_clock(seconds: float):
 class Script:
     def __init__(self, folder: Path) -> None:
         self.row, self.seed = pickle.loads((folder / "row").read_bytes())
-        self.name = os.environ["RINGSUM_NAME"]
+        self.folder, self.name = folder, os.environ["RINGSUM_NAME"]
         self.steps = (folder / f"{self.name}.steps").open("a", buffering=1)
         self.batches = (folder / f"{self.name}.batches").open("a", buffering=1)
         shape = max(1, self.row.values // LAYERS // COLUMNS), COLUMNS
@@ -61,6 +61,7 @@ class Script:
         self.pool = torch.randn(shape[0] * shape[1] + LAYERS * 1000 + OFFSETS)
         optimizer = torch.optim.SGD(self.weights, 1.0)
         options = {"save_every": None, "progress": False, "seed": self.seed, **self.row.job}
+        options["log"] = self.log
         self.job = Job(self.weights, optimizer, checkpoints=folder / "exp", **options)
 
     def train(self) -> None:
@@ -70,6 +71,11 @@ class Script:
         options = {"micro_batches": row.micro_batches, "steps": row.warm_up + row.steps}
         options |= {key: value for key, value in row.run.items() if key in known}
         self.job.run(self.loss, row.data(row, self.seed), update=self.update, **options)
+
+    def log(self, record: dict) -> None:
+        if "ringsum" in record:
+            with (self.folder / f"{self.name}.log").open("a") as file:
+                print(json.dumps(record), file=file)
 
     def gradient(self, items: list[int], layer: int) -> Tensor:
         start, weight = ticket(items) % OFFSETS + 1000 * layer, self.weights[layer]
@@ -94,6 +100,7 @@ class Script:
         line |= {"ticket": int(job.sums["ticket"]), "seconds": float(job.sums["seconds"])}
         true = job.sums["first"] / job.weight
         line["error"] = float((mean - true).norm() / true.norm())
+        line["cosine"] = float(torch.cosine_similarity(mean, true, 0))
         # One worker in eight lists the batches, so that a few may be away.
         if zlib.crc32(self.name.encode()) % 8 == 0 or self.row.workers < 64:
             line["batches"] = job.batches

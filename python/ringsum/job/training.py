@@ -30,7 +30,8 @@ from ringsum.job.log import Log
 from ringsum.job.modes import Modes, frozen
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import check_order
-from ringsum.job.pace import Pace
+from ringsum.job.pace import Deadline, Pace
+from ringsum.job.quotas import Quotas
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -82,7 +83,7 @@ class Training:
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
         self.ledger = Ledger(
             self._catalogue,
-            recipe.micro_batches,
+            Quotas(recipe.micro_batches, recipe.batches_per_step, bool(recipe.step_seconds)),
             len(recipe.turns),
             recipe.epochs,
             recipe.processes,
@@ -117,7 +118,10 @@ class Training:
         self._graph: Tensor | None = None
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
-        self._draws = recipe.micro_batches
+        self._draws, device = recipe.micro_batches, next(iter(recipe.parameters.values())).device
+        self._left = 0
+        """How many of the step's batches follow this one. It is -1 if this one comes too late."""
+        self._deadline = Deadline(recipe.step_seconds, device) if recipe.step_seconds else None
         self._usual_seconds = self._seconds_to_seek = 1.0
         """Of a round's work, and the most that this one may spend on reading past half a shard."""
         self._update_seconds = 0.0
@@ -136,15 +140,16 @@ class Training:
         name = seat_of(exchange.ring.name, self._recipe.rank)
         began, course = time.monotonic(), self._course
         if not course.turn:
-            self._draws = self._pace.batches
+            quotas = self.ledger.quotas
+            self._draws = self._pace.batches if quotas.is_fixed else self.ledger.quota(name)
             if self._draws > 1 and self._may_sit_out(exchange):
                 # A stream's last draw cannot be put off, since no other may come to its shard.
                 most = self._draws - (not self._catalogue.data.is_indexed)
                 peek = partial(self._peek, name, most)
                 self._draws -= self._failures.repeats(self._catalogue.name, peek)
-        self._draws = self._draws_apart(name, self._draws)
-        if self._draws < self._recipe.micro_batches:
-            note.details["draws"] = self._draws
+        self._draws = note.taken = self._draws_apart(name, self._draws)
+        if self._deadline:
+            self._deadline.begin_step()
         self._seconds_to_seek = math.inf if exchange.ring.waits_for_all else self._usual_seconds
         try:
             batches = self._draw(name, loaders, note)
@@ -153,13 +158,16 @@ class Training:
                 if self._may_sit_out(exchange):
                     self._is_wary |= self._failures.doubts(self._catalogue, batches)
                 drawn_at = time.monotonic()
-                exact = self._compute(exchange, batches)
+                drawn, exact = len(batches), self._compute(exchange, batches)
+                if len(batches) < drawn and note.ended is not None:
+                    done = {*batches, *note.details.get("missing", ())}, name, course.step
+                    self._draws = note.taken = self.ledger.draws_for(*done, note.ended)
                 self._tell_times(exchange, drawn_at - began, time.monotonic() - drawn_at, batches)
                 self._is_wary, note.finished = False, [*batches]
                 if batches:
                     self._usual_seconds = max(time.monotonic() - began, _LEAST_SECONDS_TO_SEEK)
-                    seconds = (time.monotonic() - began) / len(batches)
-                    note.paces = [self._pace.mark(seconds)]
+                    self._pace.own.append(seconds := (time.monotonic() - began) / len(batches))
+                    note.seconds = 0.0 if exchange.ring.waits_for_all else seconds
                     self._repeat_last = partial(self._repeat, last := max(batches), batches[last])
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
@@ -186,7 +194,7 @@ class Training:
 
     def next_batches(self, seat: str) -> list[BatchId]:
         """What a seat has in this round, as far as the state tells."""
-        return self._peek(seat, self._draws_apart(seat, self._recipe.micro_batches))
+        return self._peek(seat, self._draws_apart(seat, self.ledger.quota(seat)))
 
     def _peek(self, seat: str, draws: int) -> list[BatchId]:
         course = self._course
@@ -202,6 +210,10 @@ class Training:
                 if feared.intersection(batches := self._peek(seat, draws)):
                     return draws - (len(batches) > 1 and self._catalogue.data.is_indexed)
         return most
+
+    def _agreed(self, left: int) -> int:
+        """By all the processes that must make the same passes."""
+        return left
 
     def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
         def read(batch: BatchId) -> Read:
@@ -226,21 +238,32 @@ class Training:
             note.details["missing"] = missing
         return {batch: each for batch, each in reads.items() if each.pickled is not None}
 
-    def _compute(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> dict[str, Tensor]:
-        """The last backward pass hides the exchange, unless gradients must first be examined."""
+    def _compute(self, exchange: Exchange, batches: dict[BatchId, Read]) -> dict[str, Tensor]:
+        """The last backward pass hides the exchange, unless gradients must first be examined.
+
+        The batches for which a deadline leaves no time are taken out of `batches`.
+        """
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
         losses, weight, self._divisor = {}, 0.0, None
         self._begin_sums()
         for at, (batch, read) in enumerate(batches.items(), 1):
-            left = len(batches) - at
-            hides = None if left or is_careful else exchange
+            self._left, before = len(batches) - at, ({**self._buffers.changes}, {**self.sums.added})
+            hides = None if is_careful else exchange
             with self._failures.last_batch.at(self._catalogue, batch):
-                losses[batch], weight = self._backward(batch, read, scale, weight, hides)
-            if is_careful or (self._is_wary and not hides):
+                loss, weight_with_it = self._backward(batch, read, scale, weight, hides)
+            if self._left < 0:
+                self._buffers.changes, self.sums.added = before
+                break
+            losses[batch], weight = loss, weight_with_it
+            if is_careful or (self._is_wary and self._left):
                 self._examine(batch, read)
-            if self.halves and left <= at + 1 and not is_careful:
+            if self.halves and self._left <= at + 1 and not is_careful:
                 self._begin(exchange, weight, scale)
-        if is_careful or not batches:
+            if not self._left:
+                break
+        for batch in batches.keys() - losses.keys():
+            del batches[batch]
+        if is_careful or not batches or self._left < 0:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
@@ -250,12 +273,22 @@ class Training:
     def _backward(
         self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
     ) -> tuple[Tensor, float]:
-        """Returns the batch's loss, and `weight` with the batch's added."""
+        """Returns the batch's loss, and `weight` with the batch's added.
+
+        If there is an `exchange`, the step's last batch hands in to it.
+        """
         turn, self.batch = self._recipe.turns[self._course.turn], batch
         try:
             with trying(batch), frozen(turn.others), torch.enable_grad():
+                deadline = self._deadline if exchange and not self._course.turn else None
+                if deadline:
+                    deadline.begin_batch()
                 loss, own_weight = self._forward(batch, read)
-                weight += own_weight
+                if deadline:
+                    self._left = self._agreed(min(self._left, deadline.batches_left()))
+                if exchange and self._left < 0:
+                    return loss.detach(), weight
+                weight, exchange = weight + own_weight, None if self._left else exchange
                 if exchange:
                     self._begin(exchange, weight, scale)
                 is_watched = exchange is not None and self._may_sit_out(exchange)
@@ -380,7 +413,7 @@ class Training:
                 course.step, course.has_updated = course.step + 1, False
 
     def _count(self, step: Step, notes: Notes) -> Integers:
-        ledger = self.ledger
+        ledger, course = self.ledger, self._course
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
@@ -389,16 +422,22 @@ class Training:
             played = []
         ledger.seeking = {*ledger.names_of(notes.details(SEEKING))}
         seats = ledger.all_seats_of(played)
-        when = self._course.step, self._course.turn
-        counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
+        taken = notes.played("taken", np.int64)[: len(seats)]
+        if not course.turn:
+            ledger.time(seats, taken, notes.played("seconds", np.float64)[: len(seats)] * taken)
+        draws = notes.played("ended", bool), course.step, course.turn
+        counted = ledger.count(seats, taken, *draws, notes.played("checksum", np.int64))
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
+        if not course.turn and not ledger.quotas.is_fixed:
+            heard = ledger.flags_of(notes.names)
+            ledger.quotas.hear(course.step, counted[:, 0], heard)
         return counted
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
         if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
-            self._pace.follow(notes.paces())
+            self._pace.follow(notes.played("seconds", np.float64))
 
     def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
         course, (total, late_weight) = self._course, step.sums["(loss)"].tolist()
@@ -429,6 +468,8 @@ class Training:
         is_first = not (course.step or course.has_updated)
         course.lacks_weight = not weight and (is_first or course.lacks_weight)
         course.has_updated = True
+        if not course.turn and course.total_weight is not None:
+            course.total_weight += weight
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}

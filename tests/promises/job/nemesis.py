@@ -125,8 +125,11 @@ class Nemesis:
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
         parts = pick(self.case.micro_batches)
-        two_rounds = self.case.two_rounds and parts > 1
-        return end | {"micro_batches": parts, "two_rounds": two_rounds}
+        two_rounds = self.case.two_rounds
+        if (way := pick(self.case.ways)) != "micro_batches":
+            size = pick([2, 7, 24] if way == "batches_per_step" else [0.05, 0.12])
+            return end | {"micro_batches": 1, "two_rounds": two_rounds, way: size}
+        return end | {"micro_batches": parts, "two_rounds": two_rounds and parts > 1}
 
     def relaunch(self):
         if self.launch:

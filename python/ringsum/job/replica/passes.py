@@ -197,6 +197,10 @@ class ShardedTraining(Training):
             exchange.begin(None)
             return {}
 
+    def _agreed(self, left: int) -> int:
+        """FSDP must have the backward pass of each forward pass."""
+        return max(0, min(self._passes.processes.gather("the batches that are left", left)))
+
     def _draw(self, name: str, loaders: Loaders, note: Note) -> _Batches | None:
         try:
             own = super()._draw(name, loaders, note)

@@ -219,10 +219,10 @@ STUDIES = {
         gate_percent=0.3,
     ),
     "two-rounds": Study(
-        "The second half of each step travels at 1 bit",
+        "The late part of each step travels at 1 bit",
         by_name(
             *(rows(SMALL[:1], 5, f"{n} workers", workers=n) for n in (8, 32)),
-            *(rows(SMALL[:1], 5, f"{n} in halves", workers=n, late_share=0.5) for n in (8, 32)),
+            *(rows(SMALL[:1], 5, f"{n}, two parts", workers=n, late_share=5 / 16) for n in (8, 32)),
         ),
         gate_percent=0.3,
     ),

@@ -98,12 +98,16 @@ class DataParallel:
         list(self.pool.map(self.network.loss, [self.weights] * passes, inputs, targets, gradients))
 
     def _sum_in_two_parts(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
-        """As a `Job` with `two_rounds=True` does."""
-        early = len(batch[0]) - round(self._late_share * len(batch[0]))
-        for part, own in zip(np.split(rows, 2, 1), (np.s_[:early], np.s_[early:]), strict=True):
-            inputs, targets, means = batch[0][own], batch[1][own], np.empty_like(part)
-            self._compute((inputs, targets), means, 2)
-            np.multiply(means, len(inputs) / len(batch[0]), out=part)
+        """As a `Job` with `two_rounds=True` does. Of four micro-batches, the third is late for the
+        first layers, which make up the `late_share`, and the fourth for all."""
+        early, late = np.split(rows, 2, 1)
+        size, means = len(batch[0]) // 4, np.empty((3, *early.shape), np.float32)
+        parts = zip(*(np.split(each, [2 * size, 3 * size]) for each in batch), strict=True)
+        for part, its_means in zip(parts, means, strict=True):
+            self._compute(part, its_means, 1)
+        is_late = np.arange(early.shape[1]) < (4 * self._late_share - 1) * early.shape[1]
+        early[:] = means[0] / 2 + means[1] * ~is_late / 4
+        late[:] = means[2] / 4 + means[1] * is_late / 4
         return self.summer.sum().reshape(2, -1).sum(0) / len(rows)
 
     def _sum_and_carry(self, batch: Batch, rows: np.ndarray) -> np.ndarray:

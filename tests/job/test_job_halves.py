@@ -135,7 +135,9 @@ def test_the_early_half_travels_before_the_last_batch_is_computed(launch, enviro
             ring, self.losses = self.job._running[2]._exchange.ring, self.losses + 1
             if self.losses % 4 == 1:
                 self.sent = ring.bytes_sent
-            elif self.losses % 4 == 3:
+            elif self.losses % 4 == 0:
+                is_late = [each.grad is not None for each in self.model.parameters()]
+                assert is_late == [True] * 2 + [False] * 4, "only the first layer has a late batch"
                 until(lambda: ring.bytes_sent - self.sent > early_bytes / 2)
             self.record("widths", **ring.tensor_bits)
             return super().loss(items)

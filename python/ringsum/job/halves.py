@@ -1,11 +1,14 @@
-"""With `two_rounds=True`, the first half of a step's micro-batches is summed during the second.
+"""With `two_rounds=True`, a step's early micro-batches are summed while the rest are computed.
 
 The ring has each parameter twice. Its usual tensor takes the early half. The other has a bit fewer,
-so that the last backward pass can hide it. Both are sums in one round with one commit, so a worker
-may part its batches anywhere. journal/two-parts-in-one-round.md has the measurements.
+so that the last backward pass can hide it. Both are sums in one round with one commit, so each
+worker may part each gradient anywhere. journal/two-parts-in-one-round.md has the measurements.
 """
 
-from collections.abc import Mapping
+from bisect import bisect_right
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from itertools import accumulate
 from typing import Any
 
 import torch
@@ -13,15 +16,25 @@ from torch import Tensor, nn
 
 from ringsum.core.settings import resolve_width
 from ringsum.torch import private
-from ringsum.torch.exchange import LATE, LATE_MARK
+from ringsum.torch.autograd import GradientHooks
+from ringsum.torch.exchange import LATE, LATE_MARK, Exchange
 from ringsum.torch.sparse import tables_of
 from ringsum.torch.widths import widths_of
+
+_FIRST_SHARE = 0.25
+"""Of the model. Its early half fills the wire during a forward pass, so that the others can take
+one more batch at their full width."""
 
 
 class Halves:
     def __init__(self) -> None:
         self._twins: dict[Tensor, Tensor] = {}
         """For each parameter, one in the same memory, whose `.grad` holds the early half."""
+        self._first: list[Tensor] = []
+        self._due: dict[Tensor, Tensor] = {}
+        """Those whose early half this round has yet to hand in."""
+        self._exchange: Exchange | None = None
+        """While a backward pass hands them in."""
 
     def __bool__(self) -> bool:
         return bool(self._twins)
@@ -42,13 +55,42 @@ class Halves:
             if (dtype := private.dtype_of_gradient(parameter)) != parameter.dtype:
                 twin.grad_dtype = dtype
             bits[LATE + name] = 32 if widths[parameter] == 32 else max(1, widths[parameter] - 1)
+        ends = [0, *accumulate(parameter.numel() for parameter in self._twins)]
+        self._first = [*self._twins][: bisect_right(ends, _FIRST_SHARE * ends[-1]) - 1]
+        self._hooks = GradientHooks(self._twins, self._on_gradient)
         return summed | twins, {**settings, "tensor_bits": bits}
 
-    def set_aside(self) -> list[Tensor]:
-        """Moves the gradients so far to the twins. Returns those as a backward pass would."""
-        for parameter, twin in self._twins.items():
-            twin.grad, parameter.grad = parameter.grad, None
-        return [*reversed(self._twins.values())]
+    def begin(self, exchange: Exchange) -> None:
+        """Between two passes. It hands in the first layers, which the next would reach last."""
+        self._due = dict(self._twins)
+        if self._due:
+            exchange.add_early([*map(self._set_aside, reversed(self._first))])
+
+    @contextmanager
+    def handing_in(self, exchange: Exchange) -> Iterator[None]:
+        """Around a backward pass that is not the last. What is still due leaves as it comes."""
+        if self._due:
+            self._hooks.refresh()
+            self._exchange = exchange
+        try:
+            yield
+        finally:
+            self._exchange = None
+        self.hand_in_the_rest(exchange)
+
+    def hand_in_the_rest(self, exchange: Exchange) -> None:
+        if self._due:
+            exchange.add_early([*map(self._set_aside, reversed([*self._due]))])
+
+    @torch.compiler.disable
+    def _on_gradient(self, parameter: Tensor) -> None:
+        if self._exchange and parameter in self._due and self._hooks.is_final(parameter):
+            self._exchange.add(twin := self._set_aside(parameter), twin.grad)
+
+    def _set_aside(self, parameter: Tensor) -> Tensor:
+        twin = self._due.pop(parameter)
+        twin.grad, parameter.grad = parameter.grad, None
+        return twin
 
     @torch.no_grad()
     def join(self) -> None:
@@ -61,6 +103,7 @@ class Halves:
         self.clear()
 
     def clear(self) -> None:
+        self._due = {}
         for parameter, twin in self._twins.items():
             twin.grad, twin.requires_grad = None, parameter.requires_grad
 

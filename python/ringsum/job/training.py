@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable, Mapping, Sized
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -189,7 +189,7 @@ class Training:
         return {}
 
     def _tell_times(self, exchange: Exchange, data: float, compute: float, batches: Sized) -> None:
-        each = compute / len(batches) if len(batches) > 1 else 0.0
+        each = compute / len(batches) if len(batches) > 1 and not self._deadline else 0.0
         exchange.ring.note_times(data=data, update=self._update_seconds, batch=each)
 
     def next_batches(self, seat: str) -> list[BatchId]:
@@ -258,7 +258,7 @@ class Training:
             if is_careful or (self._is_wary and self._left):
                 self._examine(batch, read)
             if self.halves and self._left <= at + 1 and not is_careful:
-                self._begin(exchange, weight, scale)
+                self._begin(exchange, weight, scale, is_whole=self._is_wary or self._left == 1)
             if not self._left:
                 break
         for batch in batches.keys() - losses.keys():
@@ -288,12 +288,16 @@ class Training:
                     self._left = self._agreed(min(self._left, deadline.batches_left()))
                 if exchange and self._left < 0:
                     return loss.detach(), weight
-                weight, exchange = weight + own_weight, None if self._left else exchange
-                if exchange:
+                weight, is_watched = weight + own_weight, False
+                handing_in: AbstractContextManager[None] = nullcontext()
+                if exchange and self._left:
+                    handing_in = self.halves.handing_in(exchange)
+                elif exchange:
                     self._begin(exchange, weight, scale)
-                is_watched = exchange is not None and self._may_sit_out(exchange)
+                    is_watched, self._graph = self._may_sit_out(exchange), loss
+                    handing_in = exchange.handing_in(is_watched=is_watched)
                 try:
-                    with exchange.handing_in(is_watched=is_watched) if exchange else nullcontext():
+                    with handing_in:
                         (loss if scale == 1 else loss.float() * scale).backward()
                 except FloatingPointError as error:
                     if not is_watched:
@@ -301,7 +305,6 @@ class Training:
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
                 self._reached.update(each for each in self._unsummed if each.grad is not None)
-                self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
@@ -323,13 +326,19 @@ class Training:
         is_own = isinstance(exchange, Exchange)
         return is_own and not (self._recipe.loss_scale or exchange.ring.waits_for_all)
 
-    def _begin(self, exchange: Exchange, weight: float, scale: float) -> None:
-        """Once a round. The weight of later batches travels with the loss."""
+    def _begin(
+        self, exchange: Exchange, weight: float, scale: float, *, is_whole: bool = True
+    ) -> None:
+        """The first call of a round begins it. The weight of later batches travels with the loss.
+
+        If the early half `is_whole`, no later batch adds to it.
+        """
         if self._divisor is None:
             self._divisor, omitted = weight, [CARRIER, *self.sums.unused_pages()]
             exchange.begin(weight, scale, is_sum=True, unscaled=True, omitted=omitted)
-            if self.halves:
-                exchange.add_early(self.halves.set_aside())
+            self.halves.begin(exchange)
+        if is_whole:
+            self.halves.hand_in_the_rest(exchange)
 
     def _forward(self, batch: BatchId, read: Read) -> tuple[Tensor, float]:
         turn, values = self._recipe.turns[self._course.turn], read.batch()

@@ -347,6 +347,18 @@ impl Ring {
         py.detach(|| self.ring.members())
     }
 
+    fn min_workers(&self, py: Python<'_>) -> usize {
+        py.detach(|| self.ring.quorum().min_workers)
+    }
+
+    fn fewest_workers(&self, py: Python<'_>) -> usize {
+        py.detach(|| self.ring.quorum().floor())
+    }
+
+    fn survivors(&self, py: Python<'_>) -> Option<Vec<String>> {
+        py.detach(|| self.ring.survivors())
+    }
+
     fn members_by_rank(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members_by_rank())
     }

@@ -334,6 +334,17 @@ class Machine:
             self._codec.update(rest, order=_ORDER_OF_TENSORS)
             yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
+    @contextmanager
+    def saving_aside(self, ring_state: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+        """As `saving`, for a save that only some workers make. It leaves the state as it was."""
+        codec = dict(self._codec)
+        try:
+            with self.saving(ring_state) as info:
+                yield info
+        finally:
+            self._codec.clear()
+            self._codec.update(codec)
+
     def _skip(self, batches: int) -> None:
         if self.recipe.catalogue.data.is_indexed:
             self.ledger.to_skip += batches

@@ -39,8 +39,9 @@ def deadline_advice(metrics: Metrics) -> str:
     parts = split(recent[-_STEPS:]) | {"others": others}
     if (gain := (others - batch / 2) / sum(parts.values())) < _LEAST_GAIN:
         return ""
+    seconds = parts["data"] + parts["compute"] + batch / 2
     return (
-        f"job.run(step_seconds={parts['compute'] + batch / 2:.2g}) would gain about {gain:.0%}, "
+        f"job.run(step_seconds={seconds:.2g}) would gain about {gain:.0%}, "
         "since each worker would take micro-batches until then. Runs would no longer repeat."
     )
 

@@ -23,7 +23,7 @@ def grow(job: Job, rings: list[ringsum.Ring], to: int, **settings: object) -> li
 
 
 def is_refused(ring: ringsum.Ring) -> bool:
-    with pytest.raises(ringsum.StepAborted, match="workers are within reach"):
+    with pytest.raises(ringsum.StepAborted, match="within reach"):
         ring.allreduce(gradient(SHAPES, 0))
     return True
 

@@ -31,6 +31,8 @@ class Course:
     """By the script. A worker that asks alone is thus seen to differ."""
     signalled: list[str] = field(default_factory=list)
     """The workers that have had SIGTERM. One that is leaving is in the ring, but says no more."""
+    largest_crew: int = 0
+    """Since this run began, or the ring last halved."""
     is_pausing: bool = False
     """No more rounds do any work."""
     is_owed_next: bool = False

@@ -37,6 +37,8 @@ _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
+_FEWEST_THAT_HALVE = 8
+"""A smaller ring halves by a restart or two, which is no sign of worse to come."""
 _SECONDS_IDLE = 0.005
 _SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_STAY = 7.5
@@ -268,6 +270,7 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
+                course.largest_crew = 0
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -278,6 +281,7 @@ class Rounds:
             self.is_applying = False
         if is_due(self._recipe.save_every, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
+        self._save_if_halved(len(crew))
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
@@ -314,6 +318,15 @@ class Rounds:
             raise JobError(f"{name} leaves the job, as its state keeps going wrong: {why}")
         exchange.abandon()
         exchange.ring.take_copy()
+
+    def _save_if_halved(self, crew: int) -> None:
+        """Whatever has taken half the workers may take the rest, and the state with them."""
+        course = self._course
+        course.largest_crew = max(course.largest_crew, crew)
+        if course.largest_crew >= max(2 * crew, _FEWEST_THAT_HALVE):
+            course.largest_crew = crew
+            if self._recipe.save_every and not (course.is_pausing or self._machine.is_done):
+                self._checkpoints.want()
 
     def _follow_requests(self, exchange: Exchange, notes: Notes, names: frozenset[str]) -> None:
         course, ring = self._course, exchange.ring

@@ -194,7 +194,7 @@ def test_all_may_leave_one_after_another(job: Job) -> None:
 
 
 def test_a_leaver_that_stays_goes_when_the_job_ends(job: Job) -> None:
-    stayer, leaver = job.found(2)
+    stayer, leaver = job.found(2, min_workers=2)
     leaving = job.start(leaver.leave, math.inf)
     for step in range(4):
         stayer.allreduce(gradient(SHAPES, step))

@@ -342,8 +342,8 @@ class Rounds:
         may_leave = ring.name in course.signalled and ring.name in notes.having(Flag.LEAVING)
         silent = [name for name in course.signalled if name in names and name not in notes.names]
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
-        signalled, crew = len(course.signalled), len(names)
-        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.fewest_workers)
+        signalled, crew, fewest = len(course.signalled), len(names), ring.fewest_workers
+        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < fewest)
         if notes.having(Flag.PAUSE):
             report_asked()
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):

@@ -211,10 +211,18 @@ STUDIES = {
         gate_percent=0.3,
     ),
     "carry": Study(
-        "The last micro-batch counts in the next step",
+        "The last micro-batch counts in the next step, as it could in release 366eaa30",
         by_name(
             *(rows(SMALL[:2], 10, f"of {n}", workers=8, carried=1 / n) for n in (8, 4)),
             rows(SMALL[:2], 10, "none", workers=8),
+        ),
+        gate_percent=0.3,
+    ),
+    "two-rounds": Study(
+        "The second half of each step travels at 1 bit",
+        by_name(
+            *(rows(SMALL[:1], 5, f"{n} workers", workers=n) for n in (8, 32)),
+            *(rows(SMALL[:1], 5, f"{n} in halves", workers=n, late_share=0.5) for n in (8, 32)),
         ),
         gate_percent=0.3,
     ),

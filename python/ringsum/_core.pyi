@@ -10,9 +10,11 @@ from ringsum.core.settings import Settings
 from ringsum.core.state import Access
 
 _Array = NDArray[np.float32]
+_Integers = NDArray[np.int64]
 
 VERSION: str
 NOTES_BYTES: int
+ROWS_EXPANSION: int
 SHORTEST_SECRET: int
 
 def own_secret() -> str: ...
@@ -25,18 +27,38 @@ def stream_copy(target: int, source: int, len: int) -> None: ...
 def bus_poison(targets: Sequence[tuple[int, int, int]]) -> None: ...
 def digest(arrays: Sequence[_Array]) -> int: ...
 def play_hands(
-    hands: NDArray[np.int64],
+    hands: _Integers,
     first_seat: int,
-    seats: NDArray[np.int64],
+    seats: _Integers,
     turn: dict[str, Any],
     ends: NDArray[np.bool_] | Callable[[int, int, int, int], bool],
-    most: NDArray[np.int64],
-    checksums: NDArray[np.int64] | None,
-) -> NDArray[np.int64]: ...
-def survey_hands(hands: NDArray[np.int64], source: int) -> tuple[int, int]: ...
-def tidy_hands(hands: NDArray[np.int64], source: int, lanes: int) -> None: ...
-def fill_hands(hands: NDArray[np.int64], source: int, cards: NDArray[np.int64]) -> None: ...
-def split_notes(notes: Mapping[str, bytes], size: int) -> tuple[bytes, dict[str, bytes]]: ...
+    most: _Integers,
+    checksums: _Integers | None,
+) -> _Integers: ...
+def survey_hands(hands: _Integers, source: int) -> tuple[int, int]: ...
+def tidy_hands(hands: _Integers, source: int, lanes: int) -> None: ...
+def fill_hands(hands: _Integers, source: int, cards: _Integers) -> None: ...
+def deal_evenly(hands: _Integers, cards: _Integers, deal: dict[str, Any]) -> None: ...
+def share_out(
+    hands: _Integers,
+    is_indexed: bool,
+    slowness: NDArray[np.float64],
+    present: NDArray[np.bool_],
+    planned: _Integers,
+    wanted: int,
+    first_seat: int,
+) -> _Integers: ...
+def time_seats(
+    hands: _Integers,
+    is_indexed: bool,
+    slowness: NDArray[np.float64],
+    seats: _Integers,
+    taken: _Integers,
+    seconds: NDArray[np.float64],
+) -> None: ...
+def split_notes(
+    notes: Mapping[str, bytes], size: int, processes: int, draw_size: int
+) -> tuple[bytes, bytes, dict[str, bytes]]: ...
 def uninterrupted(work: Callable[[], None]) -> None: ...
 
 class Bucket:
@@ -140,6 +162,7 @@ class RawStep:
     flushed: bool
     is_owed: bool
     absent: list[int]
+    rows: list[tuple[int, Any, Any]]
     attempts: int
     measures: list[list[float]]
     totals: list[float]

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Any
 
-import numpy as np
 from torch import Tensor, nn
 from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -15,7 +14,6 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from ringsum.checkpoints import Checkpoints
 from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.options import Options
-from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
@@ -220,9 +218,15 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
-        # Left a quarter of the exposed time. Off since it raised a speech model's loss by 0.6%, and
-        # holds a second gradient. Turn it on when `wait_seconds` is well over a tenth of a step.
-        # See journal/hiding-the-sum.md.
+        batches_per_step: int | Callable[[int], int] | None = None,
+        # Gains 12 points of goodput where batches' times vary by 25% and no duration tells. Off
+        # since runs then do not repeat. Turn it on if workers wait for each other though none is
+        # slow. See journal/dealing-for-even-steps.md.
+        step_seconds: float | None = None,
+        # With four micro-batches it raised goodput from 86% to 95%. Off since it sends 1.6 times
+        # the bytes, and holds a second gradient and residual. Turn it on when `ringsum plan` says
+        # that it pays. See journal/two-parts-in-one-round.md.
+        two_rounds: bool = False,
         carry: bool = False,
     ) -> None:
         """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if any.
@@ -233,7 +237,11 @@ class Job:
             loss: Returns a batch's loss, or the sum of its losses and their weight.
             update: Finds the step's mean gradient in `.grad`. By default it steps the optimizer.
             micro_batches: How many batches each worker has in a step.
-            carry: The last of them is computed while the sum travels, and counts in the next step.
+            batches_per_step: Or how many the whole job has, on average, whichever workers are
+                there. It may be a function of the step.
+            step_seconds: Or for how long each worker takes batches.
+            two_rounds: The first half of them is summed while the rest are computed.
+            carry: An earlier release had it in place of `two_rounds`. It is refused.
 
         Raises:
             JobError: The script has raised, or broken a rule. Uncaught, it exits with code 70.
@@ -247,6 +255,15 @@ class Job:
         is_endless = all(source.is_endless for source in data.sources)
         if is_endless and (epochs or any(task.epochs for task in self._tasks.values())):
             raise JobError("an endless stream has no epochs; give steps= in place of epochs=")
+        ways = [micro_batches != 1, batches_per_step is not None, step_seconds is not None]
+        if sum(ways) > 1:
+            raise JobError("give only one of micro_batches=, batches_per_step= and step_seconds=")
+        if step_seconds is not None and not 0 < number(step_seconds) < math.inf:
+            raise JobError(f"step_seconds must be above 0, and is {step_seconds!r}")
+        # A drill compares runs, which must repeat.
+        step_seconds = float(step_seconds) if step_seconds and not self._drill else None
+        if not callable(batches_per_step):
+            batches_per_step = whole_or_none("batches_per_step", batches_per_step)
         recipe = Recipe(
             self._objects,
             self._objects | self._meanings,
@@ -259,13 +276,17 @@ class Job:
             whole_or_none("steps", steps),
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
-            bool(carry),
+            batches_per_step,
+            step_seconds,
+            bool(two_rounds),
             **self._settings,
             processes=replica.size if replica else 1,
             rank=replica.rank if replica else 0,
         )
-        if carry and (recipe.micro_batches < LEAST_BATCHES or len(recipe.turns) > 1):
-            raise JobError(f"carry=True needs one loss, and micro_batches={LEAST_BATCHES} or more")
+        if carry:
+            raise JobError("replace carry=True by two_rounds=True. The checkpoints resume with it")
+        if two_rounds and not any(ways):
+            raise JobError("two_rounds=True needs micro_batches=2 or more")
         if not any(layer.training for layer in self._objects["model"].modules()):
             logger.warning("the model trains in eval() mode; call model.train() before job.run()")
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
@@ -306,6 +327,18 @@ class Job:
             return 0
         training = self._running[0].training
         return training.update.epoch if training.update else training.ledger.epoch
+
+    @property
+    def total_weight(self) -> float:
+        """The sum of the weights of the steps so far, as for a schedule by frames."""
+        self._check_process()
+        total = self._running[0].course.total_weight if self._running else 0.0
+        if total is None:
+            raise JobError(
+                "job.total_weight is unknown, since this job's first steps were made by an earlier "
+                "ringsum or another script. Add job.weight up in update(), and keep that in state="
+            )
+        return total
 
     def request(self, what: str) -> None:
         """Asks for a "save", a "pause" or a "stop". One worker may, from any thread or handler."""
@@ -365,18 +398,6 @@ class Job:
         for seat, *batch in update.counted.tolist():
             members.setdefault(update.seats[seat], []).append(BatchId(*batch))
         return members
-
-    @property
-    def carried(self) -> list[BatchId]:
-        """Those of the batches that were computed in the step before, under `carry=True`."""
-        update = self._update("carried")
-        firsts = update.counted[np.searchsorted(update.counted[:, 0], np.sort(update.carriers))]
-        return [BatchId(*row) for row in firsts[:, 1:].tolist()]
-
-    @property
-    def is_spike(self) -> bool:
-        """Under `carry=True`, this step's gradient is too large to stand in for a carried batch."""
-        return self._update("is_spike").is_spike
 
     def discard(self) -> None:
         """Says that this step's gradient is not applied, so no later step has a trace of it."""

@@ -38,8 +38,11 @@ def draw(seed):
         save_every=pick([3, 7, 20]),
         keep=pick([1, 3]),
         generations=pick([True, False]),
-        carry=pick([True, False]),
+        two_rounds=pick([True, False]),
         overlaps_saves=pick([True, False]),
+        ways=pick(
+            [["micro_batches"]] * 2 + [["micro_batches", "batches_per_step", "step_seconds"]]
+        ),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
         width=8,
         spikes=0,

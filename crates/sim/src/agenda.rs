@@ -32,6 +32,7 @@ pub enum Event {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most inputs are packets")]
 pub enum Input {
     Packet(Incarnation, Packet),
     Suspect(Incarnation, Fault),

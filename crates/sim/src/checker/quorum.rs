@@ -20,7 +20,10 @@ impl Words {
         let Quorum { workers, min_workers, .. } = now;
         promise!("quorum", now.fixed_min() == before.fixed_min(), "{now:?} follows {before:?}");
         promise!("quorum", members.max(min_workers) <= workers, "{members} members of {now:?}");
-        let is_a_pair = (workers, before.min_workers, min_workers) == (2, 1, 1);
+        // A lone worker's quorum holds for two, even if it is left alone in the view that admits one.
+        let kept = next.members.iter().filter(|it| last.rank_of(it.worker.incarnation).is_some());
+        let was_alone = before.min_workers == 1 || kept.count() < 2;
+        let is_a_pair = was_alone && (workers, min_workers) == (2, 1);
         let follows = now.is_fixed
             || next.is_short()
             || is_a_pair

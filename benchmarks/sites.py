@@ -47,7 +47,7 @@ class Halls(Topology):
 
 
 class Line:
-    """One direction. Not every kernel has netem, so packets wait in a thread behind a TUN device."""
+    """One direction. Some kernels lack netem, so packets wait in a thread behind a TUN device."""
 
     def __init__(self, network: Network, hall: int, rate: float, delay: float) -> None:
         self.packets: list[tuple[float, int]] = []

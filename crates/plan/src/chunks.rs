@@ -63,8 +63,7 @@ fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
 fn count(total_bytes: usize, block_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
     let lap = periods.get(1).copied().unwrap_or(1);
-    let times: usize = std::env::var("TRIAL_CHUNK").map_or(1, |it| it.parse().unwrap());
-    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES * times));
+    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
     let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
     // With more chunks than that, some would hold a large block and others next to nothing.
     let most = most.min(total_bytes / block_bytes);

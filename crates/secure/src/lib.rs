@@ -40,13 +40,9 @@ fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 
 /// rustls reads 4 KiB at a time, which must not each be a system call.
 fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(knob("TRIAL_READ", 64) << 10, socket)
+    BufReader::with_capacity(64 << 10, socket)
 }
 
 /// The listener's first byte. In TLS 1.3 a client finishes before the server has checked it, so
 /// only this tells the client that its connection was accepted.
 const WELCOME: u8 = b'R';
-
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}

@@ -24,8 +24,7 @@ use super::tail_probe::TailProbe;
 /// all that a vote or a failed attempt's leftovers can hold up.
 const UNSENT_BYTES: u32 = 1 << 20;
 /// The most that is handed to TLS at once.
-static BATCH_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| ringsum_secure::knob("TRIAL_BATCH", 64) << 10);
+const BATCH_BYTES: usize = 64 << 10;
 /// What TLS 1.3 adds to each record.
 const RECORD_OVERHEAD_BYTES: usize = 22;
 /// The highest priority that needs no privilege. Given to a socket that sends no chunks, it lets
@@ -143,17 +142,12 @@ impl Link {
     /// Carries frames both ways until the connection ends.
     pub(super) async fn carry(
         &self,
-        mut stream: Stream,
+        stream: Stream,
         tail_probe: &TailProbe,
         listener: &impl Listen,
     ) {
         *self.heard.lock() = Instant::now();
         self.open.store(true, Relaxed);
-        let limit = Some(ringsum_secure::knob("TRIAL_SEND", 64) << 10);
-        match &mut stream {
-            Stream::Client(it) => it.get_mut().1.set_buffer_limit(limit),
-            Stream::Server(it) => it.get_mut().1.set_buffer_limit(limit),
-        }
         // SAFETY: the halves of the stream keep the socket open until this function ends.
         let socket =
             unsafe { BorrowedFd::borrow_raw(ringsum_secure::socket_of(&stream).as_raw_fd()) };
@@ -182,7 +176,7 @@ impl Link {
         let (mut chunks, mut bytes, mut turn_bytes) = (Vec::new(), 0, 0);
         loop {
             let mut reading = pin!(frame::read(&mut reader, listener.pool(), hear));
-            let has_room = chunks.len() < BATCH_CHUNKS && bytes < *BATCH_BYTES;
+            let has_room = chunks.len() < BATCH_CHUNKS && bytes < BATCH_BYTES;
             let at_hand =
                 (has_room && bytes > 0).then(|| reading.as_mut().now_or_never()).flatten();
             if bytes > 0 && !matches!(at_hand, Some(Ok(Incoming::Chunk(_)))) {
@@ -260,7 +254,7 @@ impl Link {
         let mut queue = self.queue.lock();
         batch.extend(queue.control.drain(..).map(Outgoing::Control));
         let mut taken = 0;
-        while taken < *BATCH_BYTES
+        while taken < BATCH_BYTES
             && let Some(frame) = queue.chunks.pop_front()
         {
             taken += frame.wire().len();

@@ -52,7 +52,9 @@ class Recipe:
     steps: int | None
     epochs: int | None
     micro_batches: int
-    carry: bool
+    batches_per_step: int | Callable[[int], int] | None
+    step_seconds: float | None
+    two_rounds: bool
     save_every: int | None
     exact_saves: bool
     loss_scale: float | None

@@ -22,7 +22,6 @@ from .launch import DONE, PAUSED, REFUSED, Launch
 from .recipe import SPIKE
 
 HERE = Path(__file__).parent
-FEWEST_PARTS_TO_CARRY = 3
 STEPS_BETWEEN_BURSTS = 5
 STEPS_AFTER_A_SPIKE = 5
 """However slow the machine is, a run lasts until a spike could have come back."""
@@ -126,9 +125,11 @@ class Nemesis:
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
         parts = pick(self.case.micro_batches)
-        carry = self.case.carry and parts > 1 and not self.case.gan
-        parts = max(parts, FEWEST_PARTS_TO_CARRY) if carry else parts
-        return end | {"micro_batches": parts, "carry": carry}
+        two_rounds = self.case.two_rounds
+        if (way := pick(self.case.ways)) != "micro_batches":
+            size = pick([2, 7, 24] if way == "batches_per_step" else [0.05, 0.12])
+            return end | {"micro_batches": 1, "two_rounds": two_rounds, way: size}
+        return end | {"micro_batches": parts, "two_rounds": two_rounds and parts > 1}
 
     def relaunch(self):
         if self.launch:

@@ -71,7 +71,7 @@ async fn dial(source: Option<IpAddr>, address: SocketAddr, secret: &Secret) -> i
     if stream.read_u8().await? != WELCOME {
         return Err(io::Error::new(ErrorKind::InvalidData, "the listener speaks another protocol"));
     }
-    Ok(stream.into())
+    Ok(crate::widened(stream.into()))
 }
 
 fn hung_up(error: &io::Error) -> bool {

@@ -210,7 +210,7 @@ async fn handshake(
     let mut stream = rest.await?;
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
-    Ok(stream.into())
+    Ok(crate::widened(stream.into()))
 }
 
 #[cfg(test)]

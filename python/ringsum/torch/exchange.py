@@ -154,11 +154,6 @@ class Exchange:
         self.bridge = make(self._outputs)
 
     @property
-    def names(self) -> list[str]:
-        """The ring's, for each parameter."""
-        return [*self._shapes]
-
-    @property
     def _has_gradients(self) -> bool:
         """A mean over nothing does not count, but a sum does, whatever its weight."""
         return self._weight is not None and self._factor > 0

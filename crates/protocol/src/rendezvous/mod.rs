@@ -22,7 +22,8 @@ use self::roster::Roster;
 use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
-use crate::view::{Incarnation, Launch, Peer, Quorum, View};
+use crate::quorum::Quorum;
+use crate::view::{Incarnation, Launch, Peer, View};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 /// A live ring finds a store that has come back empty within this: a call that hangs, and the next.
@@ -173,6 +174,7 @@ impl Rendezvous {
     pub fn join_query(&self) -> Query {
         Query::Join {
             config: self.config.digest(),
+            quorum: self.quorum,
             closed: self.closed,
             launch: self.orders.launch,
         }
@@ -184,11 +186,16 @@ impl Rendezvous {
                 Reply::Outdated(self.orders.launch)
             }
             Query::Enrol { launch, .. } if launch.outdates(self.orders.launch) => Reply::Later,
-            Query::Enrol { config, .. } if self.is_hosting && config != self.config.digest() => {
+            Query::Enrol { config, quorum, .. }
+                if self.is_hosting && (config, quorum) != (self.config.digest(), self.quorum) =>
+            {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
-                Reply::OtherConfig(self.config.clone())
+                match config == self.config.digest() {
+                    true => Reply::OtherQuorum(self.quorum),
+                    false => Reply::OtherConfig(self.config.clone()),
+                }
             }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
                 if self.is_hosting =>
@@ -378,10 +385,12 @@ impl Rendezvous {
         })
     }
 
-    /// A first launch cannot tell a new store from one that has lost a live run.
+    /// A first launch cannot tell a new store from one that has lost a live run. Nor can a later one
+    /// that lacks some workers, since those may be that run.
     fn doubt_of_a_new_store(&mut self, now: Duration) -> Option<String> {
         let Launch { generation, restarts, .. } = self.orders.launch;
-        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0))?;
+        let is_short = self.roster.len() < self.quorum.workers;
+        let age = self.new_store_age.filter(|_| (generation, restarts) == (0, 0) || is_short)?;
         let waited = age.max(now - *self.unvouched_since.get_or_insert(now));
         let left = self.orders.replace_after.saturating_sub(waited);
         self.has_outwaited_the_store = left.is_zero() && waited >= SILENT_FOR;
@@ -477,14 +486,14 @@ impl Rendezvous {
         self.read_host()
     }
 
-    /// Bootstraps the job if the roster is full, and the last run has ended.
+    /// Bootstraps the job if enough have arrived, and the last run has ended.
     fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
         self.read_note(note);
         if self.last_run.as_ref().is_some_and(|last| last.has_spent_the_name(&self.orders)) {
             return Action::Finish(Err(Refusal::Finished));
         }
         self.orders.launch.restarts = self.orders.launch.restarts.max(self.roster.restarts);
-        if self.roster.len() < self.quorum.workers {
+        if self.roster.len() < self.quorum.workers && !self.may_start_short(now) {
             return self.wait_for_more(now);
         }
         if self.last_run.is_none() && now < self.doubts_store_until {
@@ -496,6 +505,15 @@ impl Rendezvous {
             return self.then(State::PreparingView(founders), Action::ReadView);
         }
         self.then(State::Challenging(founders), Action::Challenge)
+    }
+
+    /// More than half, so that those who are missing could not begin a run as well.
+    fn may_start_short(&self, now: Duration) -> bool {
+        let (present, Quorum { workers, .. }) = (self.roster.len(), self.quorum);
+        self.quorum.fixed_min().is_some_and(|least| present >= least.max(workers / 2 + 1))
+            && self.roster.conflict.is_none()
+            && self.roster.quiet_for(now) >= self.orders.starts_short_after
+            && !self.last_run.as_ref().is_some_and(|it| it.was_closed_by(self.orders.launch))
     }
 
     fn wait_in_doubt(&mut self, doubt: Doubt) -> Action {
@@ -516,6 +534,9 @@ impl Rendezvous {
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
+            Reply::OtherQuorum(theirs) => {
+                Some(Action::Finish(Err(Refusal::OtherQuorum(from, theirs))))
+            }
             _ => None,
         }
     }
@@ -533,9 +554,10 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let launch = self.orders.launch;
+        let (launch, quorum) = (self.orders.launch, self.quorum);
         let (dead, predecessor) = (self.dead_member(), self.predecessor());
-        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead, predecessor };
+        let query =
+            Query::Enrol { config, quorum, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }
@@ -629,7 +651,7 @@ mod tests {
 
     /// When a lone newcomer replaces a run that stays silent.
     fn replacement(store_forgets_at: Duration) -> Duration {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
         let last = Arc::new(bootstrap(&[old.into()], quorum, 1));
         let note = RunNote { run: 1, ..RunNote::default() };
@@ -660,7 +682,7 @@ mod tests {
 
     /// How many timeouts a lone requeued worker waits for, if all its last run's machines are silent.
     fn timeouts_of_a_requeue(was_host_restarted: bool) -> u32 {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [first, old, me] = [0, 1, 2].map(|id| candidate("a", id, &[]).worker);
         let view = Some(Arc::new(bootstrap(&[old.clone().into()], quorum, 1)));
         let mut host = Some((if was_host_restarted { first } else { old }, Default::default()));
@@ -699,7 +721,7 @@ mod tests {
 
     #[test]
     fn a_store_that_has_answered_is_not_blamed() {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
         rendezvous.advance(Event::Waited, Duration::ZERO);
         assert_eq!(rendezvous.waiting_for(), "the store does not answer");
@@ -709,7 +731,7 @@ mod tests {
 
     #[test]
     fn a_store_that_has_come_back_is_not_blamed() {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
         for event in [Event::StoreUnreachable("down".into()), Event::Waited, Event::View(None)] {
             rendezvous.advance(event, Duration::ZERO);
@@ -719,7 +741,7 @@ mod tests {
 
     /// When a lone newcomer begins a run on an empty store, which `is_down` at times.
     fn beginning(is_down: impl Fn(Duration) -> bool) -> Duration {
-        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let (quorum, me) = (Quorum::at_least(1, 1), candidate("a", 0, &[]).worker);
         let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
         let (mut event, mut now) = (Event::Waited, Duration::ZERO);
         loop {
@@ -748,7 +770,7 @@ mod tests {
 
     /// When a lone newcomer begins a run on a store that is empty, or old and holds a finished run.
     fn start_of(predecessor: Predecessor, is_occupied: bool, is_old: bool) -> Duration {
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
         let note = RunNote { run: 1, closed: vec![old.incarnation], ..RunNote::default() };
         let view = is_old.then(|| Arc::new(bootstrap(&[old.into()], quorum, 1)));

@@ -38,6 +38,8 @@ _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
+_FEWEST_THAT_HALVE = 8
+"""A smaller ring halves by a restart or two, which is no sign of worse to come."""
 _SECONDS_IDLE = 0.005
 _SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_STAY = 7.5
@@ -269,6 +271,7 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
+                course.largest_crew = 0
                 self._save_began = time.monotonic()
             step = course.step
             with self._watchdog.working():
@@ -280,6 +283,7 @@ class Rounds:
             self.is_applying = False
         if is_due(self._recipe.save_every.steps, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
+        self._save_if_halved(len(crew))
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
@@ -329,6 +333,15 @@ class Rounds:
         exchange.abandon()
         exchange.ring.take_copy()
 
+    def _save_if_halved(self, crew: int) -> None:
+        """Whatever has taken half the workers may take the rest, and the state with them."""
+        course = self._course
+        course.largest_crew = max(course.largest_crew, crew)
+        if course.largest_crew >= max(2 * crew, _FEWEST_THAT_HALVE):
+            course.largest_crew = crew
+            if not (course.is_pausing or self._machine.is_done):
+                self._checkpoints.want()
+
     def _follow_requests(self, exchange: Exchange, notes: Notes, names: frozenset[str]) -> None:
         course, ring = self._course, exchange.ring
         if ring.name in notes.names:
@@ -343,10 +356,8 @@ class Rounds:
         may_leave = ring.name in course.signalled and ring.name in notes.having(Flag.LEAVING)
         silent = [name for name in course.signalled if name in names and name not in notes.names]
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
-        signalled, crew = len(course.signalled), len(names)
-        is_too_many = signalled and (
-            2 * signalled >= crew or crew - signalled < ring.fewest_workers
-        )
+        signalled, crew, fewest = len(course.signalled), len(names), ring.fewest_workers
+        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < fewest)
         if notes.having(Flag.PAUSE):
             report_asked()
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):

@@ -9,6 +9,8 @@ use std::ops::Range;
 const ENOUGH: usize = 256;
 /// Above this, a chunk's floats no longer stay in a core's cache.
 const LARGEST_BYTES: usize = 64 << 10;
+/// So many bytes of float32 are still few floats, and take a quarter of the wake-ups.
+const LARGEST_PLAIN_BYTES: usize = 256 << 10;
 /// Below this, a chunk's system calls and wake-ups cost more than its arithmetic. That is worth it
 /// only to give each member of the innermost ring a chunk.
 const CHEAP_BYTES: usize = 8 << 10;
@@ -27,12 +29,14 @@ pub(crate) fn is_tiny(result_bytes: usize) -> bool {
 pub(crate) fn cut(
     block_count: usize,
     result_len: &dyn Fn(Range<usize>) -> usize,
+    bits: u8,
     periods: &[usize],
     ends_short: bool,
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
     let block_bytes = typical_block_bytes(block_count, result_len);
-    let usual = count(total_bytes, block_bytes, periods).min(block_count).max(1);
+    let largest_bytes = if bits == 32 { LARGEST_PLAIN_BYTES } else { LARGEST_BYTES };
+    let usual = count(total_bytes, block_bytes, largest_bytes, periods).min(block_count).max(1);
     let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
     let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
     let usual_bytes = total_bytes - short * short_bytes;
@@ -60,10 +64,10 @@ fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.
-fn count(total_bytes: usize, block_bytes: usize, periods: &[usize]) -> usize {
+fn count(total_bytes: usize, block_bytes: usize, largest_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
     let lap = periods.get(1).copied().unwrap_or(1);
-    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
+    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(largest_bytes));
     let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
     // With more chunks than that, some would hold a large block and others next to nothing.
     let most = most.min(total_bytes / block_bytes);

@@ -142,7 +142,7 @@ impl Plan {
         let picks = Picks::new(&tree);
         // In stars of 16, even a short chunk too many would unbalance its owner.
         let ends_short = schedule == Schedule::Nested;
-        let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
+        let bounds = chunks::cut(block_count, result_len, bits, picks.periods(), ends_short);
         Self { schedule, bits, narrow_first_hops: false, reduce, gather, tree, picks, bounds }
     }
 

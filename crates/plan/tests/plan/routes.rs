@@ -164,6 +164,12 @@ fn chunks_of_the_largest_steps_still_fit_in_a_cache() {
 }
 
 #[test]
+fn chunks_of_float32_have_four_times_the_bytes() {
+    let plan = Step::new(&[16], Schedule::Direct, 32, 1 << 26).plan;
+    assert!((1024..1100).contains(&plan.chunk_count()), "{}", plan.chunk_count());
+}
+
+#[test]
 fn a_long_flat_ring_with_few_bits_draws_a_warning() {
     let warns = |members, schedule, bits| Step::new(&[members], schedule, bits, 0).plan.warning();
     assert!(warns(256, Flat, 2).unwrap().contains("256 times"));

@@ -183,7 +183,6 @@ impl Lender {
 
 impl Lender {
     fn hand_in(&self, lent: &[(usize, Gradient)]) {
-        let ring = &self.ring.get().ring;
-        lent.iter().for_each(|(tensor, gradient)| ring.add(*tensor, gradient.clone()));
+        self.ring.get().ring.add_all(lent.to_vec());
     }
 }

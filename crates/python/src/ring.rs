@@ -153,7 +153,6 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.begin(caller))
     }
 
-    /// In quick succession, so that the network's thread wakes once.
     fn add_all(
         &self,
         tensors: Vec<usize>,
@@ -162,7 +161,7 @@ impl Ring {
     ) -> PyResult<()> {
         let borrow = |(tensor, gradient)| self.borrow(tensor, gradient, factor);
         let borrowed: PyResult<Vec<_>> = tensors.into_iter().zip(gradients).map(borrow).collect();
-        borrowed?.into_iter().for_each(|(tensor, gradient)| self.ring.add(tensor, gradient));
+        self.ring.add_all(borrowed?);
         Ok(())
     }
 

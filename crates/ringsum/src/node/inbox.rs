@@ -14,14 +14,14 @@ use crate::backend::Gradient;
 
 #[derive(Default)]
 pub struct Inbox {
-    /// Held only to push or pop one.
+    /// Held only to push a bucket, or pop one.
     tensors: Mutex<VecDeque<(usize, Gradient)>>,
     arrived: Notify,
 }
 
 impl Inbox {
-    pub fn put(&self, tensor: usize, gradient: Gradient) {
-        self.tensors.lock().push_back((tensor, gradient));
+    pub fn put(&self, gradients: Vec<(usize, Gradient)>) {
+        self.tensors.lock().extend(gradients);
         self.wake();
     }
 

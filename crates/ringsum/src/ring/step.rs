@@ -58,8 +58,13 @@ impl Ring {
 
     /// Hands in a tensor, once. It must not change until [`Ring::finish`] has returned.
     pub fn add(&self, tensor: usize, gradient: Gradient) {
-        self.admit(tensor, &gradient);
-        self.node.inbox.put(tensor, gradient);
+        self.add_all(vec![(tensor, gradient)]);
+    }
+
+    /// The same for several, for which the network's thread wakes once.
+    pub fn add_all(&self, gradients: Vec<(usize, Gradient)>) {
+        gradients.iter().for_each(|(tensor, gradient)| self.admit(*tensor, gradient));
+        self.node.inbox.put(gradients);
     }
 
     /// Lets the chunks of these tensors leave without them. None of them may then be added.

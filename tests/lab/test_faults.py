@@ -53,6 +53,10 @@ def test_leaving_workers_hand_their_residuals_over_under_load(tmp_path: Path) ->
     assert len(history.entries("left")) >= 3 and history.write_offs == {}
 
 
+def test_waves_of_leaves_deaths_and_returns_lose_nothing(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["waves"] * 2, tmp_path).history.write_offs == {}
+
+
 def test_a_worker_that_was_evicted_still_hands_over_as_it_leaves(tmp_path: Path) -> None:
     assert survive(LOOPBACK, ["leave-from-behind"], tmp_path).history.write_offs == {}
 

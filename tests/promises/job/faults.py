@@ -60,6 +60,20 @@ def terminate(whom, world, victim, dice):
     yield 0.5
 
 
+def waves(world, victim, dice):
+    """A third is warned, and killed if its grace runs out, while the last third is returning."""
+    launch = world.launch
+    for _ in range(3):
+        names = dice.sample(launch.names, max(1, len(launch.names) // 3))
+        warned = {name: launch.process[name] for name in names}
+        launch.send(signal.SIGTERM, names)
+        yield dice.choice([0.5, 2, 5])
+        if launch is not world.launch:
+            return
+        launch.kill([name for name in names if launch.process[name] is warned[name]], 0)
+        yield dice.uniform(0, 3)
+
+
 def freeze(whom, world, victim, dice):
     frozen = [world.launch.process[name] for name in whom(world, victim, dice)]
     for each in frozen:
@@ -270,6 +284,7 @@ FAULTS = {
     "kill_all": (partial(kill, everyone), 2),
     "terminate": (partial(terminate, one), 6),
     "terminate_some": (partial(terminate, some), 1),
+    "waves": (waves, 4),
     "terminate_all": (partial(terminate, everyone), 2),
     "freeze": (partial(freeze, one), 12),
     "freeze_all": (partial(freeze, everyone), 1),

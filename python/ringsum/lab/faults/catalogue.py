@@ -201,6 +201,22 @@ def leave(scene: Scene, order: Order = Order.LEAVE) -> None:
     scene.until_ended(leavers, "workers to leave")
 
 
+def leave_in_waves(scene: Scene) -> None:
+    """All that can be spared leave or die, and each wave goes while the last is still returning."""
+    names = scene.pick(scene.spare)
+    for _ in range(3):
+        size = scene.random.randint(1, len(names))
+        wave = [scene.fleet.workers[name] for name in scene.random.sample(names, size)]
+        for worker in wave:
+            if scene.random.random() < 0.2:
+                worker.kill()
+            else:
+                scene.order(Order.LEAVE, worker.name)
+        scene.until_ended(wave, "a wave of workers to leave")
+        scene.mend()
+        scene.linger(2.0)
+
+
 def leave_from_behind(scene: Scene) -> None:
     """A worker that has been evicted must get back in to leave."""
     worker = scene.pick_worker()
@@ -499,6 +515,7 @@ FAULTS = {
     "stall-again": _skipping_fault(stall_again_and_again),
     "kill-while-skipping": Fault(kill_while_skipping, skips=True),
     "leave": Fault(leave, lasts=True),
+    "waves": Fault(leave_in_waves, bound=bounds.several_deaths, lasts=True),
     "leave-from-behind": Fault(leave_from_behind, bound=bounds.silence),
     "leave-in-haste": Fault(partial(leave, order=Order.LEAVE_IN_HASTE), lasts=True),
     "close": Fault(partial(leave, order=Order.CLOSE), lasts=True),

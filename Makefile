@@ -281,3 +281,9 @@ extension: toolchain
 
 toolchain:
 	@scripts/install-toolchain
+
+# Needs root, and eight idle cores. `make churn ROWS="third --workers 96"` needs fewer.
+.PHONY: churn
+churn: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.churn $(or $(ROWS),kills warnings third stampede)

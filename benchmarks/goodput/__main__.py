@@ -103,6 +103,7 @@ def report(name: str, row: Row, seed: int, steps: Steps) -> bool:
     print(
         f"{name}: {row.workers} workers, {row.values:.2g} values, seed {seed}: "
         f"step {statistics.median(periods):.3f} s, longest {max(periods):.3f}, "
+        f"mean {statistics.mean(periods):.3f}, "
         f"compute {cost / len(periods):.3f}, error {statistics.mean(errors):.2f}, "
         f"{len(wrong)} wrong, goal {row.goal:.0%}, goodput {cost / sum(periods):.1%}",
         *wrong[:10],

@@ -1,0 +1,1 @@
+"""`make churn`: what it costs a job when its workers keep going and coming."""

@@ -39,6 +39,10 @@ impl SharedState for Access<'_> {
         })
     }
 
+    fn is_in_place(&self) -> bool {
+        attached(|py| self.object.bind(py).getattr("is_in_place")?.extract()).unwrap_or(false)
+    }
+
     fn read(&mut self, bytes: Range<u64>, sink: Sink<'_>) -> Result<(), CallerError> {
         self.call(|access| {
             let arrays: Vec<PyReadonlyArray1<'_, u8>> =

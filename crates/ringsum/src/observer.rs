@@ -4,6 +4,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Launch, Member, Peer, ResidualVersion, Stored, View};
@@ -131,20 +132,22 @@ impl Observer {
         Ok(flows)
     }
 
-    /// Joiners report to the first member. The last is about the last to get the first model.
+    /// Joiners report to the first member, or to a sponsor. The last member is about the last to get
+    /// the first model.
     async fn transfers(&self, view: &View) -> Vec<TransferStatus> {
-        let ask = async |member: Option<&Member>| match timeout(
+        let ask = async |member| match timeout(
             TRANSFERS_TIMEOUT,
-            self.rpc.call(&member?.worker, &Request::Transfers),
+            self.rpc.call(member, &Request::Transfers),
         )
         .await
         {
-            Ok(Ok(Response::Transfers(transfers))) => Some(transfers),
-            _ => None,
+            Ok(Ok(Response::Transfers(transfers))) => transfers,
+            _ => Vec::new(),
         };
         let last = view.members.last().filter(|_| view.ring.number == 1 && view.members.len() > 1);
-        let (joiners, founder) = tokio::join!(ask(view.members.first()), ask(last));
-        let mut transfers = Vec::from_iter(joiners.into_iter().chain(founder).flatten());
+        let ends = view.members.first().into_iter().chain(last).map(|member| &member.worker);
+        let answers = join_all(ends.chain(view.sponsors()).map(ask)).await;
+        let mut transfers = Vec::from_iter(answers.into_iter().flatten());
         transfers.sort_by(|a, b| a.worker.cmp(&b.worker));
         transfers.dedup_by(|a, b| a.worker == b.worker);
         transfers

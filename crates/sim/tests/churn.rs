@@ -1,6 +1,6 @@
 //! Workers that keep going and coming.
 
-use ringsum_sim::{cores, sweep};
+use ringsum_sim::{Stats, cores, sweep};
 
 #[test]
 fn a_leaver_that_is_cut_off_tries_until_its_own_deadline() {
@@ -11,5 +11,31 @@ fn a_leaver_that_is_cut_off_tries_until_its_own_deadline() {
         );
         let (stats, failures) = sweep(0..50, Some(&script.parse().unwrap()), cores(), 1);
         assert_eq!((stats.leaves, failures), (50, Vec::new()), "{stage}");
+    }
+}
+
+fn assert_holds(script: &str, seeds: u64) -> Stats {
+    let (stats, failures) = sweep(0..seeds, Some(&script.parse().unwrap()), cores(), 1);
+    assert!(failures.is_empty() && stats.missed_marks.is_empty(), "{failures:?}");
+    stats
+}
+
+#[test]
+fn a_third_of_a_large_ring_leaves_and_another_third_restarts_meanwhile() {
+    let script = "ring 72 min 20 auto patient\nawait all counts\nawait all counts\n\
+                  leave w24-w47\nawait w24 evicted\nkill w48-w71\nstart w48-w71\n\
+                  within 30s w24-w47 dead\nwithin 30s w0-w23 w48-w71 counts";
+    assert_eq!(assert_holds(script, 4).leaves, 4 * 24);
+}
+
+/// Each of these strikes the round that two newcomers sit out.
+#[test]
+fn a_round_that_newcomers_sit_out_survives_deaths_loads_and_flushes() {
+    for blow in ["kill w3", "kill w38", "rollback", "flush w5", "hang w7 for 2s", "leave w9"] {
+        let script = format!(
+            "ring 40 min 37 auto\nawait all counts\nkill w38 w39\nawait w38 w39 evicted\n\
+             start w38 w39\nawait w38 member\n{blow}"
+        );
+        assert_holds(&script, 6);
     }
 }

@@ -64,7 +64,7 @@ class Access:
 
     def __init__(self, state: SharedState, *, is_in_place: bool) -> None:
         self._state = state
-        self._is_in_place = is_in_place
+        self.is_in_place = is_in_place
         self.described: Concatenation | None = None
         """The native side drops this when the call ends."""
         self._prepared: Concatenation | None = None
@@ -98,7 +98,7 @@ class Access:
             raise JoinError(self.refusal)
         header, buffers = self._state.describe()
         self.described = Concatenation(buffers)
-        return header, self.described.nbytes, self._is_in_place
+        return header, self.described.nbytes, self.is_in_place
 
     def read(self, start: int, stop: int) -> list[Bytes]:
         buffers = self.described or self._prepared
@@ -114,7 +114,7 @@ class Access:
 
     def write(self, start: int, values: Bytes) -> None:
         assert self._prepared is not None
-        self.is_half_written = self._is_in_place
+        self.is_half_written = self.is_in_place
         self._prepared.write(start, values)
 
     def finish(self) -> None:

@@ -80,8 +80,10 @@ impl Admission {
             let Some(candidate) = candidate() else { return self.rest(CHECK_AGAIN_AFTER, outbox) };
             // All candidates ask the same member, so that one view change admits them all.
             // It should be one that knows the ring's pace.
-            let mut members = Vec::from_iter(&view.members);
-            members.sort_by_key(|member| member.version.counted != view.start.last_sum);
+            let (mut members, sponsors) = (Vec::from_iter(&view.members), view.sponsors());
+            members.sort_by_cached_key(|it| {
+                (it.version.counted != view.start.last_sum, !sponsors.contains(&&it.worker))
+            });
             let members = members.into_iter().map(|member| member.worker.clone());
             let admit = Query::Admit { candidate, ring: view.ring };
             self.stage = Stage::Asking(Hedge::new(admit, members.collect()));

@@ -58,6 +58,10 @@ pub struct Followers {
 impl Followers {
     /// Notes a poll, and returns the poller's siblings.
     pub fn poll(&mut self, from: &Peer, is_joiner: bool, view: &View, now: Duration) -> Vec<Peer> {
+        // A leaver fetches no rounds.
+        if view.leavers().any(|leaver| leaver.worker.incarnation == from.incarnation) {
+            return Vec::new();
+        }
         self.followers.retain(|_, follower| now < follower.polled + JOINER_KEPT_FOR);
         // The ring commits nothing without a member, so it need keep nothing more for one.
         let is_joiner = is_joiner && view.rank_of(from.incarnation).is_none();

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -109,6 +110,8 @@ pub struct RingState {
     /// Only if it is later than the asker's.
     pub view: Option<Arc<View>>,
     pub position: Position,
+    /// Of its usual round, or zero if the member has yet to see two.
+    pub period: Duration,
     /// The next view is overdue, so the ring needs every absent worker.
     pub stalled: bool,
     pub blocked: Option<String>,

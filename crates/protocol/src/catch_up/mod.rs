@@ -230,8 +230,8 @@ impl<S: Kept> CatchUp<S> {
     /// The earliest round as of which a snapshot would do, if one is to be fetched now.
     pub fn snapshot_wanted(&self, worker: &Consensus) -> Option<u64> {
         let is_of_use = !self.is_admitted_first() || worker.rank().is_some();
-        let is_named = self.unchecked_namesake(worker.view()).is_none();
-        (self.needs_snapshot() && is_of_use && is_named && worker.has_way_for_snapshot())
+        let is_named = || self.unchecked_namesake(worker.view()).is_none();
+        (self.needs_snapshot() && is_of_use && is_named() && worker.has_way_for_snapshot())
             .then(|| self.useless_before.max(worker.position().round))
     }
 
@@ -570,6 +570,7 @@ impl<S: Kept> CatchUp<S> {
             && let Some(state) = state
         {
             worker.backoff.hear_ring(now);
+            worker.hear_period(state.period);
             return self.hear_ring(worker, RingState { view: None, ..state.clone() });
         }
         self.replay.reply(id, reply, &mut self.outbox);
@@ -617,6 +618,7 @@ impl<S: Kept> CatchUp<S> {
                 ring: view.ring,
                 view: (view.ring.number > known.number).then(|| Arc::clone(view)),
                 position,
+                period: worker.stakes().period,
                 stalled: worker.is_stalled(now),
                 blocked: worker.blocked().map(ToString::to_string),
                 siblings: self.followers.poll(from, is_joiner, view, now),

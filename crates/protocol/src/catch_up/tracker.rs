@@ -178,9 +178,7 @@ impl Tracker {
 /// The other members, in an order that is the same for all workers of a rack, or of a machine if
 /// racks do not set it apart. They thus poll the same member, which tells them of one another.
 fn contacts(view: &View, me: &Peer, misses: u64) -> Arc<[Peer]> {
-    let leaves_rack = view.members.iter().any(|member| member.worker.rack != me.rack);
-    let site = if leaves_rack { me.rack.clone() } else { me.address.ip().to_string() };
-    let site = xxh3_64_with_seed(site.as_bytes(), misses);
+    let site = view.site_of(me).wrapping_add(misses);
     let members = view.members.iter().map(|member| &member.worker);
     let mut others = Vec::from_iter(members.filter(|&peer| peer != me));
     others.sort_by_cached_key(|peer| xxh3_64_with_seed(peer.name.as_bytes(), site));

@@ -21,6 +21,17 @@ const SLACK: Duration = Duration::from_secs(1);
 /// Release 0.1.0 promised that a smaller ring waits by default, so its scripts may be unable to
 /// catch up. They still get that.
 const FEWEST_THAT_NEED_NO_CONSENT: usize = 34;
+/// A newcomer must fetch the last round before it can compute, and so is late by about a sixth of
+/// a round. The others gain by that wait only if newcomers are over one in this many.
+const MEMBERS_A_NEWCOMER: usize = 7;
+
+/// How a large ring treats those that its view has admitted, in its first round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Welcome {
+    /// They relay, and so begin the next round together with everyone.
+    SitOut,
+    Await,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Skipping {
@@ -31,6 +42,7 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
+    welcome: Option<Welcome>,
     /// A gradient has waited in this round for longer than our caller's loader takes to start.
     is_long_awaited: bool,
     /// Our caller has asked for the rounds that it missed, and so can get back in step.
@@ -218,9 +230,11 @@ impl Consensus {
             }
             let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
             let may_be_empty = self.may_be_empty();
+            let welcome = self.skipping.welcome;
             let is_cheap = || {
                 waiting.setting != StragglerWait::Auto
-                    || waiting.stakes.patience(1) <= waiting.stakes.noise()
+                    || (waiting.stakes.patience(1) <= waiting.stakes.noise()
+                        && welcome != Some(Welcome::Await))
             };
             let Skipping { participation, attendance, .. } = &mut self.skipping;
             if attempt.is_some() {
@@ -405,9 +419,32 @@ impl Consensus {
 
     pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
         self.open_attendance(Generation { round: self.view.start.round, restarts: 0 });
-        let skipping = &mut self.skipping;
+        let (welcome, is_new) = (self.welcome(), self.view.is_new(self.rank, self.view.start));
+        let (skipping, sits_out) = (&mut self.skipping, welcome == Some(Welcome::SitOut));
         skipping.participation.enter_view(was_outside, now);
-        (skipping.early, skipping.some_may_rest) = (None, false);
+        if sits_out && was_outside && is_new && skipping.catches_up {
+            skipping.participation.rest_from(self.view.start.round);
+        }
+        (skipping.early, skipping.some_may_rest, skipping.welcome) = (None, sits_out, welcome);
+    }
+
+    /// The same on every member, since it follows from the view.
+    fn welcome(&self) -> Option<Welcome> {
+        let (view, members) = (&self.view, self.view.members.len());
+        if self.timing.straggler_wait != StragglerWait::Auto || self.needs_consent() {
+            return None;
+        }
+        match (0..members).filter(|&rank| view.is_new(rank, view.start)).count() {
+            0 => None,
+            few if few <= self.most_skipped().min(members / MEMBERS_A_NEWCOMER) => {
+                Some(Welcome::SitOut)
+            }
+            _ => Some(Welcome::Await),
+        }
+    }
+
+    pub(crate) fn hear_period(&mut self, period: Duration) {
+        self.skipping.pace.hear(period);
     }
 
     fn open_attendance(&mut self, generation: Generation) {

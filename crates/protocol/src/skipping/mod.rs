@@ -24,6 +24,7 @@ pub use self::participation::{Participation, Role};
 use crate::worth::Stakes;
 
 const PERIODS_KEPT: usize = 9;
+const LONGEST_PERIOD_HEARD: Duration = Duration::from_secs(3600);
 
 /// How long a round waits for its latest members, from when the last of the others began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +101,13 @@ impl Pace {
         let mut sorted = Vec::from_iter(self.recent.iter().copied());
         sorted.sort_unstable();
         self.period = sorted[(sorted.len() - 1) / 2];
+    }
+
+    /// A worker outside the ring has only a member's word for it.
+    pub fn hear(&mut self, period: Duration) {
+        if self.recent.is_empty() {
+            self.period = period.min(LONGEST_PERIOD_HEARD);
+        }
     }
 
     pub fn has_committed(&self) -> bool {

@@ -3,7 +3,8 @@
 //! A trainer that is still busy when the round that skipped it commits would start its next gradient
 //! late, and so be skipped for ever. So the member *rests*: it abstains from the next round unasked,
 //! which keeps nobody waiting, until its caller has taken all the skipped rounds and is waiting for a
-//! commit. Only members that the last round skipped may rest, so they are never too many.
+//! commit. Only members that the last round skipped may rest, or a view's few newcomers in its first
+//! round, so they are never too many.
 //!
 //! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
 //! One whose `slowness` has been weighed does so only at its turns.
@@ -105,6 +106,12 @@ impl Participation {
             (self.round.is_first, self.round.began_at, self.active_at) = (true, now, now);
             (self.rest, self.is_overdue) = (None, false);
         }
+    }
+
+    /// We have just been admitted, and leave `round` to the others.
+    pub fn rest_from(&mut self, round: u64) {
+        self.rest = Some(Rest { first_round: round, last_round: None, stepped_aside: false });
+        self.rests = true;
     }
 
     /// The round that we were in has ended without us.

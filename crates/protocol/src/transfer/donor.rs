@@ -65,6 +65,7 @@ struct Due {
     round: u64,
     view: Arc<View>,
     is_census: bool,
+    is_urgent: bool,
 }
 
 struct Joiner {
@@ -137,7 +138,8 @@ impl Donor {
         self.failure.take_if(|(at, _)| now >= *at + REFUSE_FOR);
         self.last_request.take_if(|at| now >= *at + HISTORY_FOR);
         // Slices are let go by a commit. An evicted member hears of none.
-        let keeps_slices = context.view.rank_of(context.me.incarnation).is_some();
+        let keeps_slices =
+            context.is_caught_up || context.view.rank_of(context.me.incarnation).is_some();
         self.snapshots.retain(|snapshot| {
             snapshot.is_in_use(&self.joiners, now)
                 || (!snapshot.is_whole() && (keeps_slices || now < snapshot.used + LEASE))
@@ -176,11 +178,12 @@ impl Donor {
         let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|due| due.round);
         let is_read = |id| self.joiners.iter().any(|joiner| joiner.snapshot == Some(id));
         let read_in_place = self.in_place.filter(|&(id, _)| is_read(id)).map(|(_, round)| round);
-        let wishes = self.unmet_wishes(now).filter(|_| self.can_slice);
-        let effort = wishes.map(|wish| wish.effort).max();
+        let wishes = Vec::from_iter(self.unmet_wishes(now).filter(|_| self.can_slice));
+        let effort = wishes.iter().map(|wish| wish.effort).max();
         Demand {
             read_in_place,
             take: effort.is_some(),
+            waiting: wishes.len() as u32,
             census: effort >= Some(Effort::Census),
             is_full: !self.has_room(),
             state_mib: if self.joiners.is_empty() { 0 } else { (self.state_bytes >> 20) as u32 },
@@ -208,7 +211,8 @@ impl Donor {
             || self.due.iter().any(|due| due.round == round);
         let is_due = !is_taken && self.has_room();
         if is_due {
-            self.due.push(Due { round, view: view.clone(), is_census: demand.census });
+            let (is_census, is_urgent) = (demand.census, demand.is_urgent());
+            self.due.push(Due { round, view: view.clone(), is_census, is_urgent });
             self.last_request = Some(now);
         }
         is_due
@@ -395,8 +399,9 @@ impl Donor {
         let (round, now) = (call.seen.round, context.now);
         self.due.retain(|due| due.round >= round);
         // The copy is made while the caller has to wait for the step anyway.
-        let is_due = self.due.first().is_some_and(|due| due.round == round)
-            && (call.has_handed_in || context.position.round > round || call.is_stuck(context));
+        let waits = call.has_handed_in || context.position.round > round || call.is_stuck(context);
+        let is_due =
+            self.due.first().is_some_and(|due| due.round == round && (waits || due.is_urgent));
         let wishes = Vec::from_iter(self.unmet_wishes(now).filter(|w| self.is_in_time(w, call)));
         let wants_whole = !wishes.is_empty() && !self.can_slice;
         let wants_in_place = self.failure.is_none()
@@ -538,7 +543,7 @@ mod tests {
         let call =
             Call { seen: at(2), has_handed_in: true, since: now, awaits_member: true, ended: None };
         let mut donor = Donor::default();
-        let due = |round| Due { round, view: view.clone(), is_census: false };
+        let due = |round| Due { round, view: view.clone(), is_census: false, is_urgent: false };
         donor.described(&outline(0));
         (0..2).for_each(|round| donor.take_slices(outline(round), due(round), &context));
         donor.close();

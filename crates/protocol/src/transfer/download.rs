@@ -11,13 +11,12 @@ use super::message::{
     Chunk, Effort, Holders, Manifest, Progress, Request, Response, Unreachable, hash,
 };
 use super::sources::Sources;
+use super::window::{WIDEST, Window};
 use super::witnesses::{Doubts, Verdict, Witnesses};
 use super::{Context, Notice, Outbox, Task};
 use crate::view::{Incarnation, Peer};
 
-/// Chunks that have been asked for and not yet written. This bounds a joiner's extra memory.
-const WINDOW: usize = 16;
-/// Enough to hide a round trip. More would take a larger share of the source's link.
+/// Enough to hide a round trip. More would take a larger share of a member's link.
 const WINDOW_OF_ONE_SOURCE: usize = 3;
 /// How far past a chunk whose source is busy we look for others.
 const LOOK_AHEAD: usize = 48;
@@ -39,6 +38,7 @@ pub struct Download {
     /// Those that keep slices, by their rank at the time, unless they have left since.
     members: Vec<Option<Peer>>,
     sources: Sources,
+    window: Window,
     pending: BTreeSet<usize>,
     refused: BTreeSet<(usize, Incarnation)>,
     /// The tickets of the requests that are outstanding.
@@ -102,6 +102,7 @@ impl Download {
             route,
             members,
             sources: Sources::default(),
+            window: Window::default(),
             pending: (0..count).collect(),
             refused: BTreeSet::new(),
             asked: BTreeSet::new(),
@@ -187,7 +188,13 @@ impl Download {
         let is_awake = |peer: &&Peer| !sources.is_resting(peer.incarnation, *now);
         // A relay that is slow is waited for. If all that are behind went to its source instead,
         // that would be slower still.
-        let source = match self.relays(index).iter().find(may_have) {
+        let relay = self.relays(index).iter().find(may_have);
+        let (of_one, of_all) = match (&self.route, relay) {
+            (Route::Trees(_), _) => (WINDOW_OF_ONE_SOURCE, WIDEST),
+            (_, Some(_)) => (WIDEST, self.window.of_a_relay(*now)),
+            (_, None) => (WINDOW_OF_ONE_SOURCE, self.window.of_donors(*now)),
+        };
+        let source = match relay {
             Some(relay) => Some(relay).filter(is_awake),
             None => {
                 let mut holders = self.holders(index);
@@ -207,7 +214,7 @@ impl Download {
             }
         };
         source
-            .filter(|source| sources.asked(source.incarnation) < WINDOW_OF_ONE_SOURCE)
+            .filter(|it| sources.asked(it.incarnation) < of_one && self.asked.len() < of_all)
             .map_or(Choice::Wait, Choice::Ask)
     }
 
@@ -239,7 +246,7 @@ impl Download {
             return;
         }
         for index in Vec::from_iter(self.pending.iter().copied().take(LOOK_AHEAD)) {
-            if self.asked.len() + self.arrived.len() >= WINDOW {
+            if self.asked.len() + self.arrived.len() >= WIDEST {
                 break;
             }
             match self.choose(index, context) {
@@ -272,6 +279,7 @@ impl Download {
         let (is_relay, idle) = (self.relays(index).contains(from), now - self.progressed);
         match answer {
             Ok(Response::Chunk(mut chunk)) => {
+                self.window.note_chunk(now);
                 if let Some(Verdict::Agreed(digests)) = &self.verdict {
                     chunk.digest = digests[index];
                 }

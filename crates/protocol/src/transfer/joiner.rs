@@ -21,6 +21,8 @@ const NO_WITNESS: &str =
     "no second member has confirmed the state, which each does only inside a call to ringsum";
 
 pub struct Joiner {
+    /// Our own state is read in place, and so the members' must be.
+    is_in_place: bool,
     /// Until the first model has spread, or we have turned to a later snapshot.
     pub broadcast: Option<Broadcast>,
     /// The first view, if we were in it and have had no model since.
@@ -50,8 +52,9 @@ struct Reports {
 }
 
 impl Joiner {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(is_in_place: bool, now: Duration) -> Self {
         Self {
+            is_in_place,
             broadcast: None,
             founders: None,
             search: None,
@@ -69,7 +72,7 @@ impl Joiner {
 
     pub fn founder(first: Arc<View>, rank: usize, patience: Duration, now: Duration) -> Self {
         let broadcast = Some(Broadcast::new(first.clone(), rank));
-        Self { broadcast, founders: Some(first), patience, ..Self::new(now) }
+        Self { broadcast, founders: Some(first), patience, ..Self::new(false, now) }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -89,7 +92,8 @@ impl Joiner {
 
     /// Not once we must ask a member whose caller has left `join`: only its next step can serve us.
     pub fn is_founding(&self) -> bool {
-        self.broadcast.is_some() && !self.search.as_ref().is_some_and(|search| search.is_away)
+        self.broadcast.is_some()
+            && !self.search.as_ref().is_some_and(|search| search.away_since.is_some())
     }
 
     /// The first model, if we hold all of it.
@@ -137,7 +141,7 @@ impl Joiner {
             return self.search = None;
         }
         let search = self.search.get_or_insert_with(|| {
-            Search::new(self.founders.clone(), self.doubts.clone(), context)
+            Search::new(self.founders.clone(), self.doubts.clone(), self.is_in_place, context)
         });
         search.tick(self.wish, context, outbox);
         if std::mem::take(&mut search.is_hopeless) {

@@ -226,11 +226,17 @@ pub enum Unreachable {
     Silent,
 }
 
+const FEWEST_THAT_HURRY: u32 = 8;
+/// To copy this much twice, to pages that are not yet mapped, takes about as long as a step.
+const MIB_FOR_A_JOINER: u32 = 768;
+
 /// What members add up about snapshots as they vote. A commit thus gives them a common instant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
     /// Every member is to copy its slice before its caller sees the next round.
     pub take: bool,
+    /// How many joiners wait for that.
+    pub waiting: u32,
     /// It is also to hash all of its state.
     pub census: bool,
     /// Some member has no room for that, so nobody does. A new sponsor cannot tell from its own.
@@ -245,6 +251,12 @@ pub struct Demand {
 }
 
 impl Demand {
+    /// Whether to copy at the caller's next call, and not while it waits for its next step. Every
+    /// member then loses the time of its copy, and every joiner gains about a step.
+    pub(super) fn is_urgent(self) -> bool {
+        self.waiting >= FEWEST_THAT_HURRY.max(self.state_mib / MIB_FOR_A_JOINER)
+    }
+
     pub fn merge(self, other: Self) -> Self {
         let keep_from = self.keep_from.into_iter().chain(other.keep_from).min();
         let state_mib = self.state_mib.max(other.state_mib);
@@ -252,6 +264,7 @@ impl Demand {
         let (take, is_full) = (self.take || other.take, self.is_full || other.is_full);
         Self {
             take,
+            waiting: self.waiting.saturating_add(other.waiting),
             census: self.census || other.census,
             is_full,
             read_in_place,

@@ -5,14 +5,15 @@
 //! - `broadcast`: at the start of a job, rank 0's state spreads to all whose own differs.
 //! - `donor`: for a later joiner, every member copies one slice of its state at an agreed round.
 //! - `snapshot`: what a member keeps of it. `witnesses`: which bytes the members agree on.
-//! - `search`, `download`, `sources`: finding a snapshot, and fetching its chunks.
+//! - `sponsors`, `search`: finding a snapshot. `download`, `sources`, `window`: fetching its chunks.
 //! - `joiner`: joins those three and the broadcast, for a worker that needs a state.
 //! - `layout`: chunks, slices and trees. `message`: what goes over the wire.
 //! - [`Transfer`] is one worker's side of all this.
 //!
 //! Only the caller's thread may touch the model, and only inside a call to ringsum. So the driver
 //! carries out [`Output`]s on any thread, but asks for [`Task`]s on that one. It calls
-//! [`Transfer::tick`] after each event, and every [`TICK`] unless [`Transfer::is_idle`].
+//! [`Transfer::tick`] after each event, every [`TICK`] while [`Transfer::is_busy`], and a few times
+//! a second unless [`Transfer::is_idle`].
 
 mod broadcast;
 mod donor;
@@ -23,6 +24,8 @@ mod message;
 mod search;
 mod snapshot;
 mod sources;
+mod sponsors;
+mod window;
 mod witnesses;
 
 use std::collections::VecDeque;
@@ -244,6 +247,7 @@ pub struct Transfer {
     task_limit: Option<Duration>,
     is_half_loaded: bool,
     has_copy: bool,
+    is_in_place: bool,
     progressed: Option<Duration>,
     outbox: Outbox,
 }
@@ -274,6 +278,16 @@ impl Transfer {
     pub fn is_idle(&self) -> bool {
         let has_mail = !self.waiting.is_empty() || !self.outbox.outputs.is_empty();
         self.joiner.is_none() && !has_mail && self.donor.is_idle()
+    }
+
+    /// Whether we fetch, or keep a request waiting. A member that only holds a slice does neither.
+    pub fn is_busy(&self) -> bool {
+        self.joiner.is_some() || !self.waiting.is_empty()
+    }
+
+    /// The state is read in place, so any member can sponsor a joiner at little cost.
+    pub fn note_state_is_in_place(&mut self) {
+        self.is_in_place = true;
     }
 
     /// Whether a copy is under way to this worker, or from a caller that is there to make it. One
@@ -360,7 +374,7 @@ impl Transfer {
     pub fn tick(&mut self, context: &Context) {
         let now = context.now;
         if context.wanted.is_some() && self.joiner.is_none() {
-            self.joiner = Some(Joiner::new(now));
+            self.joiner = Some(Joiner::new(self.is_in_place, now));
         }
         if let Some(joiner) = &mut self.joiner {
             let is_present = self.call.as_ref().is_some_and(|call| call.is_recent(now));

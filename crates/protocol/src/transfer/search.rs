@@ -1,6 +1,7 @@
 //! Finds a member that will offer a snapshot: the joiner's *sponsor*.
 //!
-//! All joiners ask the members in the same order, so they meet at one sponsor and share a snapshot.
+//! Any member can offer a state that is copied in slices, so in a large ring each rack has a sponsor
+//! of its own. Otherwise all joiners ask the members in one order, and share the first one's snapshot.
 //! Each one asked may stop to save, so a sponsor that is working on it is given up only after
 //! `step_timeout`. The next is given twice as long, since it may be the state that is slow.
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use super::message::{Request, Response, Unreachable, Wish};
 use super::witnesses::Doubts;
-use super::{Context, Notice, Outbox};
+use super::{Context, Notice, Outbox, STUCK_AFTER};
 use crate::view::{Incarnation, Peer, View};
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -24,14 +25,15 @@ pub struct Search {
     /// The first view, if it is the first model that we lack.
     founders: Option<Arc<View>>,
     doubts: Doubts,
+    is_in_place: bool,
     /// Those yet to be asked in this pass. The first is being asked.
     queue: VecDeque<Peer>,
     asked: Option<Incarnation>,
     rests_until: Duration,
     failures: u32,
     given_up: u32,
-    /// The first in the queue is away, so we look round for a member that is idle.
-    pub is_away: bool,
+    /// Since when the first in the queue has been away, so we look round for a member that is idle.
+    pub away_since: Option<Duration>,
     probes: usize,
     next_probe: Duration,
     /// A worker of this pass that did not say that it lacks the model.
@@ -45,17 +47,23 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(founders: Option<Arc<View>>, doubts: Doubts, context: &Context) -> Self {
+    pub fn new(
+        founders: Option<Arc<View>>,
+        doubts: Doubts,
+        is_in_place: bool,
+        context: &Context,
+    ) -> Self {
         let retries = doubts.failures.values().sum::<u32>().saturating_sub(1);
         let mut search = Self {
             founders,
             doubts,
+            is_in_place,
             queue: VecDeque::new(),
             asked: None,
             rests_until: context.now + PAUSE * retries.min(1),
             failures: 0,
             given_up: 0,
-            is_away: false,
+            away_since: None,
             probes: 0,
             next_probe: context.now,
             possible_holder: None,
@@ -73,7 +81,10 @@ impl Search {
         // An evicted founder may be the only one with the first model.
         let founders = self.founders.iter().flat_map(|first| &first.members).map(|m| &m.worker);
         let evicted = founders.filter(|founder| view.rank_of(founder.incarnation).is_none());
-        self.queue = members.chain(evicted).filter(|&peer| peer != *me).cloned().collect();
+        let sponsors = if self.is_in_place { view.sponsors_of(me) } else { Vec::new() };
+        let others = members.filter(|member| !sponsors.contains(member)).chain(evicted);
+        let all = sponsors.iter().copied().chain(others);
+        self.queue = all.filter(|&peer| peer != *me).cloned().collect();
         self.queue.make_contiguous().sort_by_key(|it| self.doubts.about(it.incarnation));
     }
 
@@ -100,7 +111,7 @@ impl Search {
     }
 
     pub fn tick(&mut self, wish: Wish, context: &Context, outbox: &mut Outbox) {
-        let Context { me, view, now, .. } = context;
+        let Context { view, now, .. } = context;
         if self.queue.is_empty() {
             self.end_pass(context, outbox);
         }
@@ -116,19 +127,32 @@ impl Search {
             self.asked = Some(next.incarnation);
             outbox.ask(next, Request::Offer { wish, if_stuck: false });
         }
-        if self.is_away && *now >= self.next_probe {
-            (self.probes, self.next_probe) = (self.probes + 1, *now + 2 * PAUSE);
-            let other = &view.members[self.probes % view.members.len()].worker;
-            let is_sound = other != *me && !self.doubts.outvoted.contains(&other.incarnation);
-            if is_sound && self.queue.front() != Some(other) {
-                outbox.ask(other, Request::Offer { wish, if_stuck: true });
-            }
+        self.probe(wish, context, outbox);
+    }
+
+    /// Each probe is a new connection, and a healthy sponsor is away for most of each step. So the
+    /// joiners of a large ring probe seldom, and each other members.
+    fn probe(&mut self, wish: Wish, Context { me, view, now, .. }: &Context, outbox: &mut Outbox) {
+        let Some(away_for) = self.away_since.map(|since| *now - since) else { return };
+        let is_crowd = self.is_in_place && view.shares_sponsoring();
+        if *now < self.next_probe || (is_crowd && away_for < STUCK_AFTER) {
+            return;
+        }
+        let (first, pause) = match is_crowd {
+            true => (me.incarnation.0 as usize % view.members.len(), away_for / 4),
+            false => (0, 2 * PAUSE),
+        };
+        (self.probes, self.next_probe) = (self.probes + 1, *now + pause.min(LONGEST_PAUSE));
+        let other = &view.members[(first + self.probes) % view.members.len()].worker;
+        let is_sound = other != *me && !self.doubts.outvoted.contains(&other.incarnation);
+        if is_sound && self.queue.front() != Some(other) {
+            outbox.ask(other, Request::Offer { wish, if_stuck: true });
         }
     }
 
     fn move_on(&mut self) {
         self.queue.pop_front();
-        (self.asked, self.is_away) = (None, false);
+        (self.asked, self.away_since) = (None, None);
     }
 
     /// Takes any answer but an offer that can be used.
@@ -140,7 +164,7 @@ impl Search {
         now: Duration,
     ) {
         if was_probe {
-            if self.is_away && matches!(answer, Ok(Response::NotYet)) {
+            if self.away_since.is_some() && matches!(answer, Ok(Response::NotYet)) {
                 self.move_on();
                 self.queue.push_front(from.clone());
             }
@@ -175,7 +199,8 @@ impl Search {
                 self.move_on();
             }
             Ok(response) => {
-                self.is_away = matches!(response, Response::Away);
+                let since = self.away_since.unwrap_or(now);
+                self.away_since = matches!(response, Response::Away).then_some(since);
                 self.rests_until = now + PAUSE;
             }
         }

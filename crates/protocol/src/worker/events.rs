@@ -74,6 +74,11 @@ impl<B: Backend> Worker<B> {
         self.consensus.note_catching_up(self.settings.shares_model, self.advanced);
     }
 
+    /// See [`Transfer::note_state_is_in_place`].
+    pub fn note_state_is_in_place(&mut self) {
+        self.snapshots.machine.note_state_is_in_place();
+    }
+
     /// See [`Consensus::set_needs_empty_rounds`].
     pub fn set_needs_empty_rounds(&mut self) {
         self.consensus.set_needs_empty_rounds();

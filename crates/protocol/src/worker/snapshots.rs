@@ -50,7 +50,7 @@ impl Snapshots {
                 }
             });
         }
-        self.deadline = (!self.machine.is_idle()).then_some(now + TICK);
+        self.deadline = self.machine.is_busy().then_some(now + TICK);
         Ok(())
     }
 }

@@ -58,6 +58,7 @@ impl Ring {
 
     fn keep_joining(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
         let (mut progressed, mut is_half_loaded, mut was_gone) = (Instant::now(), false, false);
+        let is_in_place = caller.state().is_in_place();
         loop {
             let ring = Self::start(config, progressed + config.join_timeout, was_gone, caller)?;
             let (is_founder, keeps_own) = {
@@ -71,6 +72,9 @@ impl Ring {
             }
             if is_founder {
                 progressed = Instant::now();
+            }
+            if is_in_place {
+                ring.node.state.lock().worker.note_state_is_in_place();
             }
             match ring.call(Goal::Join { waited: progressed.elapsed() }, caller) {
                 Err(Error::JobGone) => {

@@ -17,6 +17,10 @@ use crate::{CallerError, Error};
 pub trait SharedState {
     /// The bytes can be read from now until `release`.
     fn describe(&mut self) -> Result<Description, CallerError>;
+    /// What [`Description::is_in_place`] would say, if that is known without describing.
+    fn is_in_place(&self) -> bool {
+        false
+    }
     /// Shows these bytes to `sink`, in order, in as many pieces as it likes.
     fn read(&mut self, bytes: Range<u64>, sink: Sink<'_>) -> Result<(), CallerError>;
     /// Makes room for another worker's state, whose bytes can then be written and read.

@@ -110,6 +110,7 @@ impl Process {
         if env.scenario.sickness.repeats_work {
             process.worker.set_repeats_work();
         }
+        process.worker.note_state_is_in_place();
         process.note(env, format_args!("starts"));
         process.join(env);
         env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));

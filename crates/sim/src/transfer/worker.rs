@@ -51,9 +51,13 @@ pub enum Caller {
 
 impl Worker {
     pub fn joiner(me: Peer, seed: u64, wanted: u64, scenario: &Scenario) -> Self {
+        let mut transfer = Transfer::default();
+        if scenario.is_in_place {
+            transfer.note_state_is_in_place();
+        }
         Self {
             me,
-            transfer: Transfer::default(),
+            transfer,
             model: Model::new(seed, scenario),
             position: Position::default(),
             wanted: Some(wanted),

@@ -39,16 +39,19 @@ def one_by_one(
     """Each is replaced as soon as it has ended, or when its warning has run out."""
     began = due = time.monotonic()
     going: dict[Process, float] = {}
+    struck: dict[str, float] = {}
     while (now := time.monotonic()) < began + row.seconds:
         if now >= due:
             victims.append(victim := victims.pop(0))
             victim.signal(number)
+            struck[victim.name] = now
             going[victim], due = now + WARNING_SECONDS, due + every * dice.uniform(0.7, 1.3)
         gone = [victim for victim, end in going.items() if now >= end or not victim.running]
         going = {victim: end for victim, end in going.items() if victim not in gone}
         fleet.replace(gone)
         time.sleep(0.02)
     repeats = sum(step.attempts > 1 for step, _ in fleet.periods(began))
+    print("out after", *(f"{at - struck[name]:.2f}" for name, at in fleet.found_dead.items()))
     return f"{repeats} sums repeated, {returns(fleet, began)}, goodput {fleet.goodput(began):.1%}"
 
 

@@ -50,6 +50,8 @@ class Fleet(ExitStack):
         self.wrong: list[str] = []
         self.evicted: set[str] = set()
         """The workers that any ring has evicted, other than for their deaths."""
+        self.found_dead: dict[str, float] = {}
+        """When a ring last went on without each worker that had died."""
         kind, secret, network = StoreKind.COORDINATOR, secrets.token_urlsafe(32), None
         if is_shaped:
             topology = Topology(values * BITS_A_SECOND_FOR_A_VALUE, RACK)
@@ -84,8 +86,12 @@ class Fleet(ExitStack):
         if self.verbose:
             print(f"{time.monotonic() % 1000:.2f} {line}", file=sys.stderr)
         if is_error:
-            if found := re.search(": (.*) evicted.*: (?!its process is gone)", line):
-                self.evicted.update(re.findall(r"w\d+", found[1]))
+            if found := re.search(": (.*) evicted.*?: (its process is gone)?", line):
+                names = re.findall(r"w\d+", found[1])
+                if found[2]:
+                    self.found_dead.update(dict.fromkeys(names, time.monotonic()))
+                else:
+                    self.evicted.update(names)
             return
         record = json.loads(line)
         event = record.pop("event")

@@ -58,7 +58,7 @@ ONE_PASS = Row(0.96, workers=256, values=2_400_000)
 FOUR_PASSES = Row(0.86, workers=64, values=9_600_000, micro_batches=4)
 
 ROWS = {
-    "spot": replace(ONE_PASS, goal=0.8, workers=64, steps=40, faults=Spot(every=4)),
+    "spot": replace(ONE_PASS, goal=0.8, workers=64, steps=40, faults=Spot(lifetime=256)),
     "one-pass": ONE_PASS,
     "four-passes": FOUR_PASSES,
     "carry": replace(FOUR_PASSES, goal=0.96, run={"carry": True}),

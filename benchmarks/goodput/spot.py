@@ -12,7 +12,8 @@ WARNING_SECONDS, WARNED_SHARE = 30, 0.7
 
 @dataclass
 class Spot:
-    every: float
+    lifetime: float
+    """A machine's, on average, in seconds."""
     due: float = 0
     going: dict[str, float] = field(default_factory=dict)
     """When each victim is killed, unless it has ended."""
@@ -23,7 +24,8 @@ class Spot:
         if now >= self.due:
             names = random.Random(seed).sample([*fleet.workers], len(fleet.workers))
             name, dice = names[self.taken % len(names)], random.Random(f"{seed} {self.taken}")
-            self.due, self.taken = now + self.every * dice.uniform(0.5, 1.5), self.taken + 1
+            self.due = now + self.lifetime / len(names) * dice.uniform(0.5, 1.5)
+            self.taken += 1
             self.going[name] = now + WARNING_SECONDS * (dice.random() < WARNED_SHARE)
             if self.going[name] > now:
                 fleet.workers[name].signal(signal.SIGTERM)

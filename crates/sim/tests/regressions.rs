@@ -84,11 +84,11 @@ fn a_ring_that_all_leave_asks_for_its_flush_in_its_first_round() {
     assert_eq!(sweep(17179869480..17179869481, None, 1, 1).1, []);
 }
 
-/// The only member that has the last step dies while the other is still fetching it.
 #[test]
 fn a_member_gives_up_once_all_that_had_the_last_step_are_dead() {
-    let (stats, failures) = sweep(8589952326..8589952327, None, 1, 1);
-    assert!(failures.is_empty() && !stats.failures.is_empty(), "{failures:?}");
+    let script = script("a_member_gives_up_once_all_that_had_the_last_step_are_dead");
+    let (stats, failures) = sweep(0..20, Some(&script), 1, 1);
+    assert!(failures.is_empty() && stats.failures.values().eq(&[20]), "{failures:?}");
 }
 
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.

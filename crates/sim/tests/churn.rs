@@ -39,3 +39,16 @@ fn a_round_that_newcomers_sit_out_survives_deaths_loads_and_flushes() {
         assert_holds(&script, 6);
     }
 }
+
+#[test]
+fn a_few_newcomers_sit_one_round_out_unless_min_workers_needs_them() {
+    let returns = |min_workers| {
+        let script = format!(
+            "ring 40 min {min_workers} auto\nawait all counts\nkill w38 w39\nwait 1s\n\
+             start w38 w39\nwithin 10s all counts"
+        );
+        assert_holds(&script, 8).abstentions
+    };
+    assert!(returns(30) >= 8 * 2);
+    returns(39);
+}

@@ -12,6 +12,12 @@ const HEAD_START: Duration = Duration::from_millis(200);
 /// It gives up after this many. The dead refuse at once, and do not count.
 const MOST_ASKED: usize = 8;
 
+/// A ring may have as many workers returning as it has members, and whatever each does when the ring
+/// is slow makes it slower. So their waits grow with its size, by this factor.
+pub fn crowding(members: usize) -> u32 {
+    (members / 128).clamp(1, 8) as u32
+}
+
 /// Collects what the driver is to do, and when it is to tick next.
 #[derive(Default)]
 pub struct Outbox {
@@ -83,7 +89,8 @@ impl Hedge {
                 self.peers[self.next - 1].clone()
             });
             self.open.push((outbox.call(peer.clone(), self.query.clone()), peer));
-            (self.asked, self.next_at) = (self.asked + 1, outbox.now + HEAD_START);
+            let head_start = HEAD_START * crowding(self.peers.len());
+            (self.asked, self.next_at) = (self.asked + 1, outbox.now + head_start);
         }
         !self.open.is_empty()
     }

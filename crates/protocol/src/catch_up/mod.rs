@@ -397,6 +397,7 @@ impl<S: Kept> CatchUp<S> {
         if self.is_checking_name(&view) {
             return;
         }
+        self.tracker.is_unhurried = self.needs_snapshot() || worker.has_stepped_out();
         if self.tracker.advance(&view, &self.me, self.poll_query(&view), &mut self.outbox) {
             // A worker that was never a member has nothing to lose, and the rest may be starting
             // the job anew.

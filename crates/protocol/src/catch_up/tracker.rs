@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::calls::{Hedge, Outbox};
+use super::calls::{Hedge, Outbox, crowding};
 use super::messages::{Action, CallError, CallId, Query, Reply};
 use super::refusals::Refusals;
 use crate::rendezvous::REFUSED_FOR;
@@ -34,6 +34,8 @@ enum Stage {
 
 pub struct Tracker {
     stage: Stage,
+    /// We fetch no rounds, and follow only the views.
+    pub is_unhurried: bool,
     /// The member that answered last.
     pub contact: Option<Peer>,
     /// Whom we poll in this view, after so many misses.
@@ -58,6 +60,7 @@ impl Tracker {
         let (refusals, is_left_out, later_refusals) = Default::default();
         Self {
             stage,
+            is_unhurried: false,
             contact,
             contacts,
             search,
@@ -120,15 +123,15 @@ impl Tracker {
                 false
             }
             &mut Stage::Seeking { alone } if self.search.is_none() => {
-                self.rest(outbox);
+                self.rest(POLL_EVERY, outbox);
                 alone
             }
             _ => false,
         }
     }
 
-    fn rest(&mut self, outbox: &mut Outbox) {
-        let until = outbox.now + POLL_EVERY;
+    fn rest(&mut self, pause: Duration, outbox: &mut Outbox) {
+        let until = outbox.now + pause;
         outbox.is_time(until);
         self.stage = Stage::Resting { until };
     }
@@ -164,12 +167,13 @@ impl Tracker {
         if state.ring != view.ring {
             return false;
         }
-        if state.stalled && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY {
+        let crowding = crowding(view.members.len());
+        if state.stalled && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY * crowding {
             self.contact = None;
             self.look_up(false, outbox);
         } else {
             self.contact = Some(member);
-            self.rest(outbox);
+            self.rest(POLL_EVERY * if self.is_unhurried { crowding } else { 1 }, outbox);
         }
         true
     }

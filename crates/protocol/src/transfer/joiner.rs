@@ -1,5 +1,6 @@
 //! The side of a worker that needs a state: it searches, downloads, and starts over if it must.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,6 @@ use crate::view::{Peer, View};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(5);
-/// The members of a stuck ring each hear of our progress at least once in this many reports.
-const REPORTS_TO_REACH_ALL: usize = 20;
 /// Every so many failures, a whole copy is tried. From then on, bytes are no longer progress.
 const FAILURES_IN_A_CYCLE: u32 = 4;
 const NO_WITNESS: &str =
@@ -46,9 +45,8 @@ pub struct Joiner {
 struct Reports {
     next: Duration,
     next_log: Duration,
-    /// How many members of a ring that is stuck have been told so far.
-    told: usize,
-    is_ring_stuck: bool,
+    /// The ranks of the members that our sponsor wants told.
+    tell: Range<usize>,
 }
 
 impl Joiner {
@@ -194,17 +192,15 @@ impl Joiner {
             reports.next_log = *now + LOG_EVERY;
             outbox.notify(Notice::Progress { progress });
         }
-        let Some(sponsor) = download.sponsor().filter(|_| *now >= reports.next) else { return };
-        reports.next = *now + REPORT_EVERY;
-        outbox.ask(sponsor, Request::Progress { id, progress });
-        // They are waiting for us, and their timeouts should know that it is not in vain.
-        if reports.is_ring_stuck {
-            for _ in 0..view.members.len().div_ceil(REPORTS_TO_REACH_ALL) {
-                reports.told += 1;
-                let member = &view.members[reports.told % view.members.len()].worker;
-                if member != *me && member != sponsor {
-                    outbox.ask(member, Request::Progress { id, progress });
-                }
+        let Some(sponsor) = download.sponsor() else { return };
+        if *now >= reports.next {
+            reports.next = *now + REPORT_EVERY;
+            outbox.ask(sponsor, Request::Progress { id, progress });
+        }
+        for rank in std::mem::take(&mut reports.tell).take(view.members.len()) {
+            let member = &view.members[rank % view.members.len()].worker;
+            if member != *me && member != sponsor {
+                outbox.ask(member, Request::Progress { id, progress });
             }
         }
     }
@@ -249,10 +245,10 @@ impl Joiner {
                 }
             }
             (Request::Progress { .. }, _) => {
-                if let Ok(Response::Noted { is_stuck }) = answer
+                if let Ok(Response::Noted { tell }) = answer
                     && self.download.as_ref().and_then(Download::sponsor) == Some(from)
                 {
-                    self.reports.is_ring_stuck = is_stuck;
+                    self.reports.tell = tell;
                 }
             }
             (Request::FirstManifest, Some(broadcast)) => {

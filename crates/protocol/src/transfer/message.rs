@@ -1,6 +1,7 @@
 //! What workers say to one another about state.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -208,7 +209,8 @@ pub enum Response {
     Failed(String),
     /// Answers [`Request::Progress`].
     Noted {
-        is_stuck: bool,
+        /// Our ring is stuck, so the members at these ranks, round the ring, are to be told too.
+        tell: Range<usize>,
     },
     Done,
     /// Its caller has been at one task for `step_timeout`, so many times over.

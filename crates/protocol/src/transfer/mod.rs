@@ -41,6 +41,7 @@ pub use self::message::{
     Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Request, Response, Unreachable,
     Wish,
 };
+use self::sponsors::Word;
 use crate::view::{Peer, Position, View};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -237,6 +238,7 @@ impl Outbox {
 #[derive(Default)]
 pub struct Transfer {
     donor: Donor,
+    word: Word,
     joiner: Option<Joiner>,
     call: Option<Call>,
     waiting: Vec<Waiting>,
@@ -458,10 +460,10 @@ impl Transfer {
                 return self.donor.digests(round, is_census, call_or_poll, context);
             }
             Request::Progress { id, progress } => {
-                if self.donor.note_progress(from, id, progress, context.now) {
-                    self.progressed = Some(context.now);
-                }
-                Response::Noted { is_stuck }
+                let has_moved = self.donor.note_progress(from, id, progress, context.now);
+                self.progressed = self.progressed.max(has_moved.then_some(context.now));
+                let tell = if has_moved && is_stuck { self.word.next(context) } else { 0..0 };
+                Response::Noted { tell }
             }
             Request::Release { id } => {
                 self.donor.release_snapshot(from, id);

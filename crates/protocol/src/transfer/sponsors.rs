@@ -3,6 +3,10 @@
 //! In a small ring that is the first member. In a large one it is a few that a hash of their
 //! incarnations picks, so that no member serves a crowd, and a view change replaces few of them.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Context;
 use super::message::hash;
 use crate::view::{Peer, View};
 
@@ -11,6 +15,30 @@ const FEWEST_THAT_SHARE: usize = 64;
 const MEMBERS_A_SPONSOR: usize = 32;
 /// An observer asks them all.
 const MOST_SPONSORS: usize = 32;
+/// A little less than a joiner reports its progress.
+const WORD_EVERY: Duration = Duration::from_millis(800);
+/// The members of a stuck ring each hear of a sponsor's joiners once in this many words.
+const WORDS_TO_REACH_ALL: usize = 20;
+
+/// A ring that is stuck may be waiting for joiners, and its timeouts should know that they move.
+/// Each word to a member is a new connection, so a sponsor has one joiner at a time carry it.
+#[derive(Default)]
+pub(super) struct Word {
+    told: usize,
+    due: Duration,
+}
+
+impl Word {
+    /// The ranks that the joiner which has just moved is to tell.
+    pub fn next(&mut self, Context { view, now, .. }: &Context) -> Range<usize> {
+        let first = self.told;
+        if *now >= self.due {
+            self.due = *now + WORD_EVERY;
+            self.told += view.members.len().div_ceil(WORDS_TO_REACH_ALL);
+        }
+        first..self.told
+    }
+}
 
 impl View {
     pub(crate) fn shares_sponsoring(&self) -> bool {

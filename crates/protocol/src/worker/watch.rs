@@ -217,34 +217,28 @@ impl Watch {
         }
 
         let known_up_to = last.unwrap_or(0);
-        // A job that restarts whole would log as many lines on each worker as it has workers.
-        let is_summed_up = number == 1 && view.write_offs.len() > MOST_WRITE_OFFS_LOGGED;
-        if is_summed_up {
-            let names = some_of(&Vec::from_iter(view.write_offs.iter().map(|lost| &lost.worker)));
-            let norm = view.write_offs.iter().map(|lost| lost.norm).fold(f64::NAN, f64::max);
-            let line = format!(
-                "the residuals of {names}, of norms up to {norm:.3e}, are written off since an \
-                 earlier run left them, and this is a new one"
-            );
-            outbox.say(Level::Warning, line);
-        }
-        for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
-            if lost.norm.is_nan() && self.damaged.remove(&(lost.worker.clone(), lost.step)) {
-                continue;
-            }
-            if !is_summed_up && (last.is_some() || lost.ring == number) {
-                let (worker, norm, step) =
-                    (&lost.worker, lost.norm, self.numbering.of_start(lost.step));
-                let when = match lost.ring {
-                    1 => "since an earlier run left it, and this is a new one".to_owned(),
-                    _ if is_known => format!("at step {step}"),
-                    ring => format!("in ring {ring}"),
-                };
-                let line =
-                    format!("the residual of {worker}, of norm {norm:.3e}, is written off {when}");
-                outbox.say(Level::Warning, line);
-            }
-            self.write_offs.push_back(lost.clone());
+        let mut news = Vec::from_iter(view.write_offs.iter().filter(|it| it.ring > known_up_to));
+        news.retain(|it| !(it.norm.is_nan() && self.damaged.remove(&(it.worker.clone(), it.step))));
+        self.write_offs.extend(news.iter().copied().cloned());
+        news.retain(|lost| last.is_some() || lost.ring == number);
+        // A crowd that returns with empty disks would have each worker log a line for each other.
+        let size = if news.len() > MOST_WRITE_OFFS_LOGGED { news.len() } else { 1 };
+        for lost in news.chunk_by(|a, b| a.ring == b.ring).flat_map(|it| it.chunks(size)) {
+            let when = match lost[0].ring {
+                1 if lost.len() > 1 => {
+                    "since an earlier run left them, and this is a new one".into()
+                }
+                1 => "since an earlier run left it, and this is a new one".to_owned(),
+                _ if is_known => format!("at step {}", self.numbering.of_start(lost[0].step)),
+                ring => format!("in ring {ring}"),
+            };
+            let names = some_of(&Vec::from_iter(lost.iter().map(|it| &it.worker)));
+            let norm = lost.iter().map(|it| it.norm).fold(f64::NAN, f64::max);
+            let what = match lost {
+                [_] => format!("the residual of {names}, of norm {norm:.3e}, is"),
+                _ => format!("the residuals of {names}, of norms up to {norm:.3e}, are"),
+            };
+            outbox.say(Level::Warning, format!("{what} written off {when}"));
         }
         self.write_offs.drain(..self.write_offs.len().saturating_sub(WRITE_OFFS_KEPT));
 
@@ -286,6 +280,23 @@ mod tests {
             watch.absent_since[&Incarnation(1)].as_secs()
         });
         assert_eq!(since, [2, 2, 5]);
+    }
+
+    #[test]
+    fn many_write_offs_in_one_view_are_all_listed_and_logged_in_one_line() {
+        let mut view = crate::history::tests::ring(1);
+        let lost =
+            |id: u32| WriteOff { worker: format!("w{id}"), norm: id.into(), step: 3, ring: 2 };
+        (view.ring.number, view.write_offs) = (2, (1..=400).map(lost).collect());
+        let (mut watch, mut outbox) = (Watch::default(), Outbox::default());
+        watch.enter_ring(&view, None, &mut outbox, Duration::ZERO);
+        let warnings = std::iter::from_fn(|| outbox.pop()).filter_map(|output| match output {
+            Output::Log(Level::Warning, line) => Some(line),
+            _ => None,
+        });
+        let [line] = &Vec::from_iter(warnings)[..] else { panic!("not one line") };
+        assert!(line.contains("392 more, of norms up to 4.000e2, are written off"), "{line}");
+        assert_eq!(watch.write_offs.len(), 400);
     }
 
     #[test]

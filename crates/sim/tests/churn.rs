@@ -42,13 +42,13 @@ fn a_round_that_newcomers_sit_out_survives_deaths_loads_and_flushes() {
 
 #[test]
 fn a_few_newcomers_sit_one_round_out_unless_min_workers_needs_them() {
-    let returns = |min_workers| {
+    let abstentions = |min_workers| {
         let script = format!(
-            "ring 40 min {min_workers} auto\nawait all counts\nkill w38 w39\nwait 1s\n\
-             start w38 w39\nwithin 10s all counts"
+            "ring 40 min {min_workers} auto\nawait all counts\nkill w39\nawait w39 evicted\n\
+             await w0 counts\nkill w3\nstart w39\nwithin 10s w39 counts"
         );
         assert_holds(&script, 8).abstentions
     };
-    assert!(returns(30) >= 8 * 2);
-    returns(39);
+    assert!(abstentions(30) >= 8);
+    abstentions(39);
 }

@@ -8,7 +8,7 @@ round's loops over workers are native. Each process of a replica has its own *se
 """
 
 from bisect import bisect
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from functools import partial
 from typing import Any
 
@@ -291,29 +291,16 @@ class Ledger:
             ended[draw] = has_ended = is_last(BatchId(*batch))
             return has_ended
 
-        hand = self.hands.take([seat := self._seat_of[name]], axis=0)
-        return self._play_one(hand, seat, self._turn(step, turn), ends, most), ended
+        return self._play_one(self._seat_of[name], self._turn(step, turn), ends, most), ended
 
-    def draws_for(self, batches: Iterable[BatchId], name: str, step: int, ended: Flags) -> int:
+    def draws_for(self, batches: Set[BatchId], name: str, step: int, ended: Flags) -> int:
         """The most draws of a step's first turn that give a worker no batches but these."""
+        seat, turn = self._seat_of[name], self._turn(step, 0)
 
         def has_others(most: int) -> bool:
-            hand = self.hands.take([seat := self._seat_of[name]], axis=0)
-            return bool(
-                {*self._play_one(hand, seat, self._turn(step, 0), ended[None], most)} - {*batches}
-            )
+            return not batches >= {*self._play_one(seat, turn, ended[None], most)}
 
         return bisect(range(1, len(ended) + 1), False, key=has_others)
-
-    def following(self, name: str, step: int, ended: Flags, most: int) -> list[BatchId]:
-        """A worker's likely batches in the next step, if those that it has drawn count."""
-        hand = self.hands.take([seat := self._seat_of[name]], axis=0)
-        self._play_one(hand, seat, self._turn(step, 0), ended[None], most)
-        for source in range(self._shape[0]):
-            self._tidy(hand, source)
-        return self._play_one(
-            hand, seat, self._turn(step + 1, 0), lambda *_: False, self.quotas.draws
-        )
 
     # ---- Apply: the same on every worker
 
@@ -485,9 +472,8 @@ class Ledger:
             "seats": len(self.seats),
         }
 
-    def _play_one(
-        self, hand: Integers, seat: int, turn: dict[str, Any], ends: Any, most: int
-    ) -> list[BatchId]:
+    def _play_one(self, seat: int, turn: dict[str, Any], ends: Any, most: int) -> list[BatchId]:
+        hand = self.hands.take([seat], axis=0)
         drawn = _core.play_hands(hand, seat, np.array([seat]), turn, ends, np.array([most]), None)
         return [BatchId(*batch) for _, *batch in drawn.tolist()]
 

@@ -91,7 +91,7 @@ impl Joiner {
     /// Not once we must ask a member whose caller has left `join`: only its next step can serve us.
     pub fn is_founding(&self) -> bool {
         self.broadcast.is_some()
-            && !self.search.as_ref().is_some_and(|search| search.away_since.is_some())
+            && self.search.as_ref().is_none_or(|search| search.away_since.is_none())
     }
 
     /// The first model, if we hold all of it.

@@ -296,7 +296,7 @@ mod tests {
             |id: u32| WriteOff { worker: format!("w{id}"), norm: id.into(), step: 3, ring: 2 };
         (view.ring.number, view.write_offs) = (2, (1..=400).map(lost).collect());
         let (mut watch, mut outbox) = (Watch::default(), Outbox::default());
-        watch.enter_ring(&view, None, &mut outbox, Duration::ZERO);
+        watch.enter_ring(&view, Some(0), None, &mut outbox, Duration::ZERO);
         let warnings = std::iter::from_fn(|| outbox.pop()).filter_map(|output| match output {
             Output::Log(Level::Warning, line) => Some(line),
             _ => None,

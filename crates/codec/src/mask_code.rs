@@ -8,7 +8,7 @@ use crate::bits::{Bits, ones, places};
 use crate::mask::{Mask, Rows};
 use crate::tiling::SIDE;
 
-/// The lists are of the zeros, of the live values, and of the edges between the two.
+/// The lists are of the zeros, of the live values, and of the edges of runs of zeros.
 const ZEROS: u64 = 0;
 const LIVE: u64 = 1;
 const EDGES: u64 = 2;
@@ -48,7 +48,8 @@ impl MaskCode {
         let (mut lists, mut counts) = ([mask.rows; 3], [0; 3]);
         for row in 0..SIDE {
             lists[ZEROS as usize][row] ^= crossings[row];
-            lists[EDGES as usize][row] ^= mask.rows[row] << 1;
+            let zeros = lists[ZEROS as usize][row];
+            lists[EDGES as usize][row] = zeros ^ zeros << 1;
             (0..3).for_each(|kind| counts[kind] += lists[kind][row].count_ones() as usize);
         }
         let kind = (0..3).min_by_key(|&kind| counts[kind]).expect("there are three");
@@ -92,9 +93,9 @@ impl MaskCode {
                 rows[row] &= match kind {
                     ZEROS => !told[row],
                     LIVE | NO_LIST => told[row],
-                    _ => [1, 2, 4, 8, 16, 32]
+                    _ => ![1, 2, 4, 8, 16, 32]
                         .into_iter()
-                        .fold(told[row], |live, shift| live ^ live << shift),
+                        .fold(told[row], |zeros, shift| zeros ^ zeros << shift),
                 };
             }
         }

@@ -160,10 +160,13 @@ def test_residuals_stay_bounded_and_drain_when_the_input_is_zero(job: Job) -> No
         return float(np.linalg.norm([ring.residuals()["weight"] for ring in rings]))
 
     norms = []
-    for _ in range(200):
+    for _ in range(400):
         job.step(rings)
         norms.append(norm())
-    assert max(norms[100:]) < 1.3 * np.median(norms[30:60])
+    # From step 100 the owners' holdback joins the residuals, and takes them to a second level.
+    early, late = np.median(norms[30:60]), np.median(norms[170:200])
+    assert max(norms[60:100]) < 1.3 * early and late < 2 * early
+    assert max(norms[200:]) < 1.15 * late
     for _ in range(60):
         job.step(rings, [{"weight": np.zeros((64, 256), np.float32)}] * 5)
     assert norm() < norms[-1] / 100

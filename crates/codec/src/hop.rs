@@ -1,15 +1,16 @@
 //! What a worker does to each compressed tile: it adds up, pays, compresses, and books the error.
 
-use crate::accounts::Balances;
-use crate::energy::{Factor, Squares, energy};
+use crate::accounts::{Balance, Reading, Totals};
+use crate::energy::{Factor, ORDINARY, Total};
+use crate::frame::Frame;
 use crate::header;
-use crate::job::{Job, Outcome, Scratch, add_to};
+use crate::job::{Input, Job, Outcome, Scratch, Survey};
 use crate::mask::{self, Mask};
-use crate::memory::{Ahead, Row, get, only, set};
+use crate::memory::{Ahead, Row, get, only, plus, set, sum};
 use crate::message::Writer;
-use crate::rule::{Rule, Terms};
+use crate::rule::{Overlaps, Rule, Terms};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
-use crate::tile::TileCodec;
+use crate::tile::Sizes;
 use crate::tiling::{ACROSS, SIDE, Window};
 
 /// It gives `None` if any value is not finite.
@@ -25,170 +26,230 @@ impl Kernel for Hop<'_, '_, '_> {
         while let Some(window) = windows.next() {
             full.fill(&window);
             let ahead = &mut job.ahead(window, windows.clone().next());
-            let (input_energy, their_error) = add_up::<V>(&mut job, window, &full, ahead);
-            if !input_energy.is_finite() {
+            let (input, their_error) = add_up::<V>(&mut job, window, &full, ahead);
+            if !input.energy.is_finite() {
                 return None;
             }
-            let with_zeros = zeros::<V>(job.scratch, &full, input_energy);
+            let with_zeros = zeros::<V>(job.scratch, &full, input);
             let mask = with_zeros.as_ref().unwrap_or(&full);
             let Some((codec, bytes)) = writer.tile((job.run, &window), mask, &full) else {
                 job.wait::<V>(window);
                 continue;
             };
 
-            let mut owed = job.read_accounts::<V>(window);
-            if !(owed.residual_energy + f64::from(owed.recent_energy)).is_finite() {
+            // The terms depend on the accounts' energies, but usually are the highest. So one pass
+            // measures the accounts and pays at those terms, and a second is seldom needed.
+            let (highest, size) = (rule.terms(0.0, 0.0), input.energy.sqrt());
+            let paid = pay::<V>(&mut job, (window, mask), size, highest, ahead);
+            let owed = paid.read.residual_energy;
+            if !owed.is_finite() {
                 return None;
             }
             // Where the input is zero both accounts wait. That part of the residual still counts
             // towards its energy, or it would grow without bound.
-            if with_zeros.is_some() {
-                let waiting;
-                (owed.recent_energy, waiting) = split::<V>(job.scratch, mask, window.height);
-                job.outcome.measure.waiting_energy += waiting;
-            }
-            let debt = owed.residual_energy / input_energy;
-            let (mut terms, size) =
-                (rule.terms(owed.recent_energy.into(), debt), input_energy.sqrt());
+            let mut terms = rule.terms(paid.recent_energy.into(), owed / input.energy);
             if rule.may_hold_back() {
-                let holds = overlap::<V>(job.scratch, mask, size, owed.residual_energy.sqrt());
-                terms = rule.hold_back(terms, codec.noise(), holds, their_error / input_energy);
+                let along = overlaps::<V>(&job, (window, mask), size, owed.sqrt());
+                terms = rule.hold_back(terms, codec.noise(), along, their_error / input.energy);
             }
-            pay::<V>(job.scratch, mask, size, terms, rule.memory);
-            codec.compress::<V, _>(&mut job.scratch.work, size, bytes, ahead);
-            let (error, sent_energy) = book::<V>(job.scratch, (codec, bytes), size, ahead);
-            job.stage_accounts::<V>(window);
+            let columns = match terms == highest {
+                true => paid.columns,
+                false => pay::<V>(&mut job, (window, mask), size, terms, ahead).columns,
+            };
+            let sizes = codec.compress::<V>((&mut job.scratch.work, ahead), (size, columns), bytes);
+            let (error, sent_energy, staged) =
+                book::<V>(&mut job, (window, mask), &sizes, (size, terms.memory));
+            job.note(paid.read, staged);
             job.sketch_sent::<V>(window);
 
             header::write_error((their_error + error) / sent_energy, bytes);
             let Outcome { measure, has_sent, .. } = &mut job.outcome;
             *has_sent = true;
-            measure.input_energy += input_energy;
+            measure.input_energy += input.energy;
             measure.error_energy += error;
+            measure.waiting_energy += paid.waiting_energy;
             measure.held_error += 2.0 * terms.holdback * their_error;
-            measure.added_energy += sent_energy - input_energy;
+            measure.added_energy += sent_energy - input.energy;
         }
         job.finish()
     }
 }
 
-/// Makes the input the gradient plus the children's messages. Gives its energy, and that of their errors.
+/// Makes the input the gradient plus the children's messages. Also gives the energy of their errors.
 #[inline(always)]
 fn add_up<V: Vector>(
     job: &mut Job<'_, '_>,
     window: Window,
     full: &Mask,
-    ahead: &mut Ahead<3>,
-) -> (f64, f64) {
-    let (mut known_energy, mut error) = (Some(job.read_gradient::<V>(window)), 0.0);
+    ahead: &mut Ahead,
+) -> (Input, f64) {
+    let (mut known, mut error) = (Some(job.read_gradient::<V>(window)), 0.0);
     let Scratch { input, work, .. } = &mut *job.scratch;
     for child in job.children.iter_mut() {
         if let Some((codec, bytes)) = child.tile((job.run, &window), full) {
-            codec.unpack::<V>(bytes, work);
-            let energy = V::call(inlined!(|| {
-                let add = inlined!(|row, values| add_to::<V>(input, row, values));
-                codec.expand(bytes, codec.mask.height(), (work, ahead), add)
-            }));
-            (known_energy, error) = (None, error + header::read_error(bytes) * energy);
+            let sizes = &codec.unpack::<V>(bytes, &mut work.shorts, ahead);
+            let (input, shorts) = (&mut *input, &work.shorts);
+            let energy = Frame::run::<V, _, _>(
+                window,
+                codec.mask,
+                [sizes.factor],
+                inlined!(move |frame: Frame| {
+                    let add = inlined!(|row, values| {
+                        let sums = sum(get::<V>(input, row), values);
+                        set(input, row, sums);
+                    });
+                    sizes.expand((frame, frame.live_height()), shorts, add)
+                }),
+            );
+            (known, error) = (None, error + header::read_error(bytes) * energy);
         }
     }
-    match known_energy {
-        Some(energy) => (energy, error),
-        None => (energy::<V>(&input[..ACROSS * window.height]), error),
+    if let Some(known) = known {
+        return (known, error);
     }
+    let mut survey = Survey::<V>::new();
+    for row in 0..window.height {
+        survey.add(get(input, row));
+    }
+    (survey.finish(input, window.height), error)
 }
 
 /// The input's mask, unless that is `full`.
 #[inline(always)]
-fn zeros<V: Vector>(scratch: &Scratch, full: &Mask, input_energy: f64) -> Option<Mask> {
-    if input_energy == 0.0 {
-        return Some(Mask::EMPTY);
+fn zeros<V: Vector>(scratch: &Scratch, full: &Mask, input: Input) -> Option<Mask> {
+    if !input.may_have_zeros {
+        return None;
     }
     let mut rows = [0; SIDE];
-    for row in 0..full.height() {
+    for row in 0..if input.energy == 0.0 { 0 } else { full.height() } {
         rows[row] = mask::live(get::<V>(&scratch.input, row));
     }
-    (rows != full.rows).then(|| Mask::new(rows))
+    if rows == full.rows { None } else { Some(Mask::new(rows)) }
 }
 
-/// The energy of `recent` where the input is live, and that of the residual where it is not.
+/// The input and the residual have the norms `size` and `debt`.
 #[inline(always)]
-fn split<V: Vector>(scratch: &mut Scratch, mask: &Mask, height: usize) -> (f32, f64) {
-    V::call(inlined!(move || {
-        let (Balances { residual, recent }, tile) = (&scratch.balances, &mut scratch.work.tile);
-        let mut live = Squares::<V>::new();
-        for row in 0..height {
-            live.add(only(get(recent, row), mask.rows[row]));
-            set(tile, row, only(get::<V>(residual, row), !mask.rows[row]));
-        }
-        (live.total(), energy::<V>(&tile[..ACROSS * height]))
-    }))
-}
-
-/// How many times the residual holds the input, beyond what chance gives. The two have these norms.
-#[inline(always)]
-fn overlap<V: Vector>(scratch: &Scratch, mask: &Mask, size: f64, debt: f64) -> f64 {
+fn overlaps<V: Vector>(
+    job: &Job<'_, '_>,
+    (window, mask): (Window, &Mask),
+    size: f64,
+    debt: f64,
+) -> Overlaps {
     if debt == 0.0 {
-        return 0.0;
+        return Overlaps::default();
     }
     let (per_size, per_debt) = (Factor::new(1.0 / size), Factor::new(1.0 / debt));
-    let mut products = Squares::<V>::new();
-    for row in 0..mask.height() {
-        let input = per_size.times(get::<V>(&scratch.input, row));
-        let residual = per_debt.times(get::<V>(&scratch.balances.residual, row));
-        unrolled!(|i| products.0[i] = input[i].mul_add(residual[i], products.0[i]));
-    }
-    let chance = (3.0 / (mask.count as f64).sqrt()).min(0.5);
-    (f64::from(products.total()) - chance) * debt / size
-}
-
-/// Leaves what is to be sent in the work's tile, in units of the input's `size`. Also has `recent`
-/// forget a little, where the input is live.
-#[inline(always)]
-fn pay<V: Vector>(scratch: &mut Scratch, mask: &Mask, size: f64, terms: Terms, memory: f32) {
-    let (per_size, of_residual) = (Factor::new(1.0 / size), Factor::new(terms.of_residual / size));
-    let (of_recent, holdback) = (terms.of_recent as f32, terms.holdback as f32);
-    let released =
-        if terms.release > 0.0 { (terms.release / terms.of_residual) as f32 } else { 0.0 };
+    let (input, accounts) = (&job.scratch.input, job.accounts);
     V::call(inlined!(move || {
-        let Scratch { input, balances: Balances { residual, recent }, work } = scratch;
+        let mut sums = [Total::<V>::new(); 3];
         for row in 0..mask.height() {
-            let (input, old) = (per_size.times(get::<V>(input, row)), get::<V>(recent, row));
-            let repaid = of_residual.times(only(get(residual, row), mask.rows[row]));
-            let live = only(old, mask.rows[row]);
-            set(&mut work.tile, row, plus(plus(repaid, 1.0 - holdback, input), of_recent, live));
-            let kept = plus(plus(old, memory - 1.0, live), -holdback, input);
-            set(recent, row, plus(kept, released, repaid));
+            let balance = accounts.row::<V>(window, row);
+            let owed = per_debt.times(only(balance.residual, mask.rows[row]));
+            sums[0].add_products(owed, per_size.times(get(input, row)));
+            sums[1].add_products(owed, balance.recent());
+            sums[2].add(owed);
         }
-    }));
-}
-
-/// Adds the error of a tile's `bytes` to both accounts, and makes the input what was sent. Gives
-/// the energies of the two.
-#[inline(always)]
-fn book<V: Vector>(
-    Scratch { input, balances, work }: &mut Scratch,
-    (codec, bytes): (TileCodec<'_>, &[u8]),
-    size: f64,
-    ahead: &mut Ahead<3>,
-) -> (f64, f64) {
-    V::call(inlined!(move || {
-        let (per_size, mut errors) = (Factor::new(1.0 / size), Squares::<V>::new());
-        let each = inlined!(|row: usize, sent| {
-            let error = plus(get::<V>(input, row), -1.0, sent);
-            set(input, row, sent);
-            add_to(&mut balances.residual, row, error);
-            add_to(&mut balances.recent, row, per_size.times(error));
-            errors.add(per_size.times(error));
-        });
-        let sent_energy = codec.expand(bytes, codec.mask.height(), (work, ahead), each);
-        (f64::from(errors.total()) * size * size, sent_energy)
+        let ([input, recent, itself], debt) =
+            ([sums[0].get(), sums[1].get(), sums[2].get()], debt / size);
+        // The squares of a live part that is far below the whole residual are lost to underflow.
+        let itself = f64::from(itself.max(f32::MIN_POSITIVE * 4096.0)) * debt * debt;
+        Overlaps { input: f64::from(input) * debt, recent: f64::from(recent) * debt, itself }
     }))
 }
 
-/// `a + factor * b`
+/// What [`pay`] has found.
+struct Paid<V> {
+    /// The energies of the columns of what is to be sent.
+    columns: Row<V>,
+    read: Reading,
+    /// Where the input is live.
+    recent_energy: f32,
+    /// Of the residual, where it is not.
+    waiting_energy: f64,
+}
+
+/// Leaves what is to be sent in the work's tile, in units of the input's `size`.
 #[inline(always)]
-fn plus<V: Vector>(mut a: Row<V>, factor: f32, b: Row<V>) -> Row<V> {
-    unrolled!(|i| a[i] = b[i].mul_add(V::splat(factor), a[i]));
-    a
+fn pay<V: Vector>(
+    job: &mut Job<'_, '_>,
+    (window, mask): (Window, &Mask),
+    size: f64,
+    terms: Terms,
+    ahead: &mut Ahead,
+) -> Paid<V> {
+    let factors @ [of_input, of_residual] =
+        [Factor::new((1.0 - terms.holdback) / size), Factor::new(terms.of_residual / size)];
+    let (run, accounts, Scratch { input, work }) = (job.run, job.accounts, &mut *job.scratch);
+    let pass = inlined!(move |frame: Frame| {
+        let (window, mut columns) = (frame.window, [V::splat(0.0); ACROSS]);
+        let (mut totals, mut recents, mut waiting) = (Totals::new(), Total::new(), Total::new());
+        for row in 0..window.height {
+            let (balance, live) = (accounts.row::<V>(window, row), frame.live(row));
+            let recent = only(balance.recent(), live);
+            totals.add(balance);
+            recents.add(recent);
+            if live != u64::MAX {
+                waiting.add(only(balance.residual, !live));
+            }
+            let own = frame.times(get::<V>(input, row), of_input);
+            let repaid = plus(own, of_residual.rest, frame.shift(balance.residual, of_residual));
+            let paid = only(plus(repaid, terms.of_recent as f32, recent), live);
+            unrolled!(|i| columns[i] = paid[i].mul_add(paid[i], columns[i]));
+            set(&mut work.tile, row, paid);
+            ahead.fetch_at(row);
+        }
+        let waits =
+            inlined!(move |row| only(accounts.row::<V>(window, row).residual, !mask.rows[row]));
+        let read = totals.finish(run, window, accounts.residual);
+        // Beside a residual of ordinary size, squares that underflow count for nothing.
+        let may_wait =
+            !frame.is_usual && (waiting.get() != 0.0 || !ORDINARY.contains(&read.residual_energy));
+        Paid {
+            columns,
+            read,
+            recent_energy: recents.get(),
+            waiting_energy: if may_wait { waiting.energy_of(window.height, waits) } else { 0.0 },
+        }
+    });
+    Frame::run::<V, _, _>(window, mask, factors, pass)
+}
+
+/// Stages both accounts with the error of the tile that was just compressed, and makes an owner's
+/// input what was sent. Gives the energies of the error and of what was sent.
+#[inline(always)]
+fn book<V: Vector>(
+    job: &mut Job<'_, '_>,
+    (window, mask): (Window, &Mask),
+    sizes: &Sizes,
+    (size, memory): (f64, f32),
+) -> (f64, f64, Reading) {
+    let (run, accounts, keeps_sent) = (job.run, job.accounts, job.sketches_sent());
+    let (Scratch { input, work }, mut staged) = (&mut *job.scratch, job.staged.reborrow());
+    let per_size = Factor::new(1.0 / size);
+    let pass = inlined!(move |frame: Frame| {
+        let (window, mut errors, mut totals) = (frame.window, Total::<V>::new(), Totals::new());
+        let each = inlined!(|row: usize, sent: Row<V>| {
+            let (mut error, live) = (get::<V>(input, row), frame.live(row));
+            unrolled!(|i| error[i] = error[i].sub(sent[i]));
+            if keeps_sent {
+                set(input, row, sent);
+            }
+            let (relative, old) = (frame.times(error, per_size), accounts.row::<V>(window, row));
+            errors.add(relative);
+            let mut recent = plus(relative, memory, old.recent());
+            if live != u64::MAX {
+                recent = sum(only(recent, live), only(old.recent(), !live));
+            }
+            let new = Balance::new(sum(old.residual, error), recent);
+            totals.add(new);
+            staged.write(window, row, new);
+        });
+        let sent_energy = sizes.expand((frame, window.height), &work.shorts, each);
+        (
+            f64::from(errors.get()) * size * size,
+            sent_energy,
+            totals.finish(run, window, staged.residual),
+        )
+    });
+    Frame::run::<V, _, _>(window, mask, [sizes.factor, per_size], pass)
 }

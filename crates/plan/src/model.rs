@@ -1,18 +1,52 @@
 //! What a step would cost a whole fleet, worked out from its routes alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{repeat, repeat_n};
 use std::ops::Range;
 
 use crate::{Hop, Plan, Route, Schedule};
 
 /// One tile. A vector's blocks are that, and a matrix's are strips of several.
-const BLOCK_VALUES: usize = 64 * 64;
+pub const BLOCK_VALUES: usize = 64 * 64;
 /// A matrix's tile has a header, and 3 bits for the scale of each row and column.
 const SCALE_BYTES: usize = 4 + 48;
 
 /// As the codec has it for a large tensor.
 pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {
-    blocks.len() * (BLOCK_VALUES * usize::from(bits) / 8 + SCALE_BYTES)
+    hop_len(blocks, bits, 0)
+}
+
+/// The same for a hop with so many [`Hop::extra_bits`].
+pub fn hop_len(blocks: Range<usize>, bits: u8, extra_bits: i8) -> usize {
+    blocks.len() * Grid::new(bits, extra_bits).tile_bytes
+}
+
+/// What the codec's quantizer costs at one width.
+#[derive(Clone, Copy)]
+struct Grid {
+    tile_bytes: usize,
+    /// The energy of the unbiased error on a Gaussian, over the input's.
+    noise: f64,
+}
+
+impl Grid {
+    fn whole(bits: u8) -> Self {
+        const NOISE: [f64; 8] = [0.5708, 0.1349, 0.0389, 0.01168, 3.5e-3, 1e-3, 3e-4, 9e-5];
+        let noise = NOISE.get(usize::from(bits) - 1).copied().unwrap_or(0.0);
+        Self { tile_bytes: BLOCK_VALUES * usize::from(bits) / 8 + SCALE_BYTES, noise }
+    }
+
+    /// Of a hop beside a result of so many `bits`.
+    fn new(bits: u8, extra_bits: i8) -> Self {
+        let narrow = |bytes, noise| Self { tile_bytes: bytes + SCALE_BYTES, noise };
+        match (bits, extra_bits) {
+            // These have 3, 6 and 11 levels.
+            (2, -1) => narrow(832, 0.2348),
+            (3, -1) => narrow(1376, 0.06458),
+            (4, -1) => narrow(1792, 0.02234),
+            _ => Self::whole(bits.saturating_add_signed(extra_bits).clamp(1, bits.max(8))),
+        }
+    }
 }
 
 /// A message's header and its TLS record.
@@ -28,6 +62,8 @@ pub struct Cost {
     pub imbalance: f64,
     /// The most bytes that enter or leave a rack, in members' mean loads.
     pub uplink_load: f64,
+    /// The most bytes that enter or leave an outermost hall, or 0 if there is one at most.
+    pub line_bytes: f64,
     /// The most connections that a member has, counting each direction.
     pub sockets: usize,
     /// The most messages that follow one another.
@@ -40,19 +76,30 @@ pub struct Cost {
 pub struct Step {
     pub plan: Plan,
     pub rack_of: Vec<usize>,
+    /// Each member's outermost hall.
+    pub hall_of: Vec<usize>,
     pub values: usize,
     pub bits: u8,
 }
 
 impl Step {
     pub fn new(rack_sizes: &[usize], schedule: Schedule, bits: u8, values: usize) -> Self {
-        let racks = rack_sizes.iter().enumerate();
-        let rack_of: Vec<usize> = racks.flat_map(|(rack, &size)| vec![rack; size]).collect();
-        let names: Vec<String> = rack_of.iter().map(|rack| format!("r{rack:04}")).collect();
+        Self::in_halls(&[rack_sizes], schedule, bits, values)
+    }
+
+    /// Takes the sizes of each hall's racks.
+    pub fn in_halls(halls: &[&[usize]], schedule: Schedule, bits: u8, values: usize) -> Self {
+        let (mut names, mut rack_of, mut hall_of) = (Vec::new(), Vec::new(), Vec::new());
+        let racks = halls.iter().enumerate().flat_map(|(hall, it)| it.iter().zip(repeat(hall)));
+        for (rack, (&size, hall)) in racks.enumerate() {
+            names.extend(repeat_n(format!("h{hall:04}/r{rack:04}"), size));
+            rack_of.extend(repeat_n(rack, size));
+            hall_of.extend(repeat_n(hall, size));
+        }
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
         let block_count = values.div_ceil(BLOCK_VALUES);
         let plan = Plan::new(&names, schedule, bits, block_count, &|b| message_len(b, bits));
-        Self { plan, rack_of, values, bits }
+        Self { plan, rack_of, hall_of, values, bits }
     }
 
     pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
@@ -64,24 +111,28 @@ impl Step {
         // Each of these holds what goes out, and what comes in.
         let mut loads = vec![[0; 2]; members];
         let mut uplinks = vec![[0; 2]; members];
+        let mut lines = vec![[0; 2]; members];
         let mut peers = vec![BTreeSet::new(); members];
         let (mut depth, mut energy) = (0, 0.0);
         for chunks in self.chunks_by_route() {
             let routes = Vec::from_iter((0..members).map(|it| self.plan.route(it, chunks[0])));
-            let blocks = chunks.iter().map(|&chunk| self.plan.blocks(chunk).len()).sum();
-            for (from, to, bits) in self.messages(&routes) {
-                let bytes = message_len(0..blocks, bits) + chunks.len() * FRAMING_BYTES;
+            let blocks: usize = chunks.iter().map(|&chunk| self.plan.blocks(chunk).len()).sum();
+            for (from, to, grid) in self.messages(&routes) {
+                let bytes = blocks * grid.tile_bytes + chunks.len() * FRAMING_BYTES;
                 for (member, other, way) in [(from, to, 0), (to, from, 1)] {
                     loads[member][way] += bytes;
                     peers[member].insert((other, way));
                     if self.rack_of[from] != self.rack_of[to] {
                         uplinks[self.rack_of[member]][way] += bytes;
                     }
+                    if self.hall_of[from] != self.hall_of[to] {
+                        lines[self.hall_of[member]][way] += bytes;
+                    }
                 }
             }
             let owner = routes.iter().position(|route| route.parent.is_none()).unwrap();
             depth = depth.max(hops_in(&routes, owner) + hops_out(&routes, owner));
-            energy += chunks.len() as f64 * self.energy(&routes, owner);
+            energy += blocks as f64 * self.energy(&routes, owner);
         }
         let total = loads.iter().map(|[sent, _]| sent).sum::<usize>() as f64;
         let worst = |bytes: &[[usize; 2]]| {
@@ -92,9 +143,10 @@ impl Step {
             mean_bytes: total / members as f64,
             imbalance: worst(&loads),
             uplink_load: worst(&uplinks),
+            line_bytes: *lines.iter().flatten().max().unwrap() as f64,
             sockets: peers.iter().map(BTreeSet::len).max().unwrap(),
             depth,
-            error: energy / (members * self.plan.chunk_count()) as f64 - 1.0,
+            error: energy / (members * self.values.div_ceil(BLOCK_VALUES).max(1)) as f64 - 1.0,
         }
     }
 
@@ -113,28 +165,23 @@ impl Step {
     }
 
     /// Of a hop's message, or of the result.
-    fn width(&self, hop: Option<Hop>) -> u8 {
-        let extra_bits = hop.map_or(0, |hop| hop.extra_bits);
-        self.bits.saturating_add_signed(extra_bits).clamp(1, self.bits.max(8))
+    fn grid(&self, hop: Option<Hop>) -> Grid {
+        Grid::new(self.bits, hop.map_or(0, |hop| hop.extra_bits))
     }
 
     /// The sender, receiver and width of each of a chunk's messages.
-    fn messages(&self, routes: &[Route]) -> impl Iterator<Item = (usize, usize, u8)> {
+    fn messages(&self, routes: &[Route]) -> impl Iterator<Item = (usize, usize, Grid)> {
         routes.iter().enumerate().flat_map(move |(from, route)| {
-            let sum = route.parent.map(|hop| (from, hop.member, self.width(Some(hop))));
-            route.result_to.iter().map(move |&to| (from, to, self.bits)).chain(sum)
+            let sum = route.parent.map(|hop| (from, hop.member, self.grid(Some(hop))));
+            route.result_to.iter().map(move |&to| (from, to, self.grid(None))).chain(sum)
         })
     }
 
     /// The energy of a member's message, if each gradient's is 1 and nothing is fed back.
     fn energy(&self, routes: &[Route], member: usize) -> f64 {
-        // The squared error of the best uniform grid for a Gaussian (Max, 1960), at 1 to 8 bits.
-        const LEAST_ERROR: [f64; 8] = [0.3634, 0.1188, 0.0374, 0.0115, 3.5e-3, 1e-3, 3e-4, 9e-5];
         let route = &routes[member];
         let sum: f64 = route.children.iter().map(|child| self.energy(routes, child.member)).sum();
-        let bits = self.width(route.parent);
-        // Stretching that grid until it is unbiased adds the error on top of the signal.
-        (1.0 + sum) / (1.0 - LEAST_ERROR.get(usize::from(bits) - 1).unwrap_or(&0.0))
+        (1.0 + sum) * (1.0 + self.grid(route.parent).noise)
     }
 }
 

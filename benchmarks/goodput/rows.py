@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from ringsum.lab import Fleet, Topology
 
+from benchmarks.goodput.spot import Spot
+
 if TYPE_CHECKING:
     from ringsum.torch import Batches
 
@@ -98,6 +100,7 @@ NOISY = replace(UNEVEN, goal=0.9, data=even_data, cost=noisy_cost, run={"step_se
 SPEECH = replace(UNEVEN, goal=0.84, workers=24, values=9_600_000, cost=SpeechCost(0.45, 0.5, 0.05))
 
 ROWS = {
+    "spot": replace(ONE_PASS, goal=0.8, workers=64, steps=40, faults=Spot(lifetime=256)),
     "one-pass": ONE_PASS,
     "four-passes": FOUR_PASSES,
     "two-rounds": replace(FOUR_PASSES, goal=0.96, run={"two_rounds": True}),

@@ -29,9 +29,9 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
     [
         ("", "cores"),
         ("--cores 16", "codec threads"),
-        ("--cores 32 --threads 32", "links"),
-        ("--slowness 0.25", "links"),
-        ("--oversubscription 64", "uplinks"),
+        ("--cores 16 --threads 16", "links"),
+        ("--slowness 0.5", "links"),
+        ("--oversubscription 32", "uplinks"),
         ("--halls 2 --line-rate 1gbit", "line"),
         ("--cores 1", "cores"),
         ("--slowness 2", "cores"),
@@ -45,7 +45,7 @@ def test_the_command_names_what_limits_the_reference_job(options: str, limit: st
 
 def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
     command = [sys.executable, "-m", "ringsum", "plan", "--json", "--backward=1.0"]
-    command += ["-n256", "--values=1.2e9", "--rate=10gbit", "--slowness=0.4"]
+    command += ["-n256", "--values=1.2e9", "--rate=10gbit"]
     one = json.loads(subprocess.check_output(command))
     four = json.loads(subprocess.check_output([*command, "--micro-batches=4"]))
     assert one["exposed_seconds"] < 0.1
@@ -69,7 +69,7 @@ def test_no_backward_pass_hides_what_its_own_tensors_cost() -> None:
 
 def test_servers_of_eight_are_sized_whole_or_sharded() -> None:
     command = [sys.executable, "-m", "ringsum", "plan", "-n512", "--values=7e9", "--rate=25gbit"]
-    command += ["--slowness=0.25"]
+    command += ["--slowness=0.5"]
     single, whole, sharded = (
         json.loads(subprocess.check_output([*command, "--json", *more]))
         for more in ([], ["--processes=8"], ["--processes=8", "--sharded"])

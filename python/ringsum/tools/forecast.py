@@ -13,8 +13,8 @@ from ringsum import _core
 _FRAME_OVER_PAYLOAD = 1514 / 1448
 # What a virtual core of a half-busy Zen 3 EPYC spends; journal/the-forecast.md has the runs.
 # A byte pays for TLS and TCP, and a message for system calls and wake-ups, at both ends together.
-# A value's cost is that of those runs, times the 2.4 that journal/two-accounts.md has measured.
-_SECONDS_PER_VALUE = 9.6e-9
+# A value's cost is that of those runs, whose codec took about as long as today's.
+_SECONDS_PER_VALUE = 4.0e-9
 _SECONDS_PER_BYTE = 1.35e-9
 _SECONDS_PER_MESSAGE = 60e-6
 _SECONDS_PER_TENSOR = 16e-6

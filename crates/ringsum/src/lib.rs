@@ -68,4 +68,4 @@ pub use watchdog::exit_if_lost;
 /// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+6");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+7");

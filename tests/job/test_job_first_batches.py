@@ -2,6 +2,7 @@
 
 import os
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
@@ -108,3 +109,19 @@ def test_an_evaluations_stream_must_give_its_fewest_items(tmp_path):
     job = Job(model, torch.optim.SGD(model.parameters()), checkpoints=tmp_path)
     with pytest.raises(JobError, match="give the Stream of valid min_items="):
         job.evaluate("valid", dict, streaming(torch.arange(8)), steps=1)
+
+
+def test_a_restart_gives_the_same_copy_as_a_worker_that_has_read_a_first_batch(launch):
+    crew = launch(variant(Script, epochs=None, data=lambda _: streaming(torch.arange(ITEMS))))
+    crew.reach(2)
+    for name in "w0", "w1":
+        crew.signal(name, SIGKILL)
+        crew.code(name)
+        crew.start(name)
+        crew.wait_for(lambda name=name: crew.processes[name].exitcode or has_a_copy(crew, name))
+    crew.release()
+    crew.ends()
+
+
+def has_a_copy(crew, name):
+    return (crew.folder / f"update-{crew.processes[name].pid}.jsonl").exists()

@@ -69,6 +69,7 @@ class Terms:
                     "seed=random.getrandbits(30)). If only augmentation differs, give Batches "
                     "ids=, with the name of each item that collate fetches"
                 )
+        self._firsts = firsts  # Members must give the same copy, and a restart has read none.
 
     def _first_batches(self, catalogues: list[Catalogue]) -> Iterator[tuple[str, Any]]:
         # Loader processes would all share a file that this read had opened in the worker itself.

@@ -21,7 +21,9 @@ impl Consensus {
         let named = self.ranks_of(&workers);
         self.propose(Proposal::Gone { workers, ring: self.view.ring });
         if let Phase::Stopped(change) = &mut self.phase {
+            // Only once, so that one which is alive after all can deny it.
             let reports = &mut change.reports;
+            let named = named.iter().filter(|&rank| !reports.ended.contains(rank)).collect();
             change.gossip.has_news |= reports.gone.merge(&named) | reports.ended.merge(&named);
         }
     }

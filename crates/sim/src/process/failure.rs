@@ -32,6 +32,8 @@ impl Process {
             && newest.leavers().any(|leaver| leaver.worker == self.me)
             && members.any(|it| env.is_alive(it) && env.hosts[host_of(it)].has_model)
             && env.store.vouches_for(newest.ring)
+            // It may have been told that they are dead.
+            && !env.has_false_word
     }
 
     fn has_had(&self, cause: Cause, env: &Env) -> bool {

@@ -138,6 +138,13 @@ impl Checker {
         self.leavers.insert(worker);
     }
 
+    /// Whether some of the newest ring mean to go on, and are too few for that.
+    pub fn needs_its_leavers(&self) -> bool {
+        let view = self.newest_view();
+        let names = view.members.iter().map(|member| Name::parse(&member.worker.name));
+        (1..view.quorum.floor()).contains(&names.filter(|it| !self.leavers.contains(it)).count())
+    }
+
     pub fn withdrawn(&mut self, gradient: Gradient) {
         self.withdrawn.insert(gradient.id);
     }

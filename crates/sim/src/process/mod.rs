@@ -325,7 +325,7 @@ impl Process {
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {
-            self.check_flush_comes(outcome.result.flushed, env);
+            self.check_flush_comes(outcome.result.flushed, record.summary.is_some(), env);
         }
         env.stats.commits_after_stopping += u64::from(record.summary.is_none());
         let has_sent = self.toy.read().has_sent.take();

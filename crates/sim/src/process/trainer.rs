@@ -521,9 +521,11 @@ impl Process {
     }
 
     /// We took part in a sum. The one under way may miss a request, and the next must carry it.
-    pub(super) fn check_flush_comes(&mut self, was_flush: bool, env: &mut Env) {
+    pub(super) fn check_flush_comes(&mut self, was_flush: bool, has_votes: bool, env: &mut Env) {
         env.stats.flushes += u64::from(was_flush);
-        let is_needed = self.consensus().is_needed();
+        // A sum that a view has committed counts no leavers, so we may be needed and not know it.
+        let is_needed = self.consensus().is_needed()
+            || (!has_votes && self.consensus().is_leaving() && env.checker.needs_its_leavers());
         let awaited_for = &mut self.trainer.flush_awaited_for;
         *awaited_for =
             awaited_for.filter(|_| !was_flush).map(|sums| if is_needed { 0 } else { sums + 1 });

@@ -18,7 +18,7 @@ SHAPES = {
 
 
 @pytest.mark.parametrize(
-    ("settings", "least", "most_error"), [({}, 16, 0.5), ({"compression": 24}, 24, 2.2)]
+    ("settings", "least", "most_error"), [({}, 16, 0.9), ({"compression": 24}, 24, 2.7)]
 )
 def test_256_workers_send_no_more_bytes_than_were_asked_for(settings, least, most_error):
     rng = np.random.default_rng(0)
@@ -27,8 +27,7 @@ def test_256_workers_send_no_more_bytes_than_were_asked_for(settings, least, mos
         for _ in range(8):
             members.gradients[:] = np.roll(members.gradients, 1000, axis=1)
             error = members.sum() - members.gradients.sum(axis=0)
-        # Votes and pings take 2 to 3 kB a step, which is 2% for a model this small.
-        assert 0.96 * least <= members.compression() < 1.12 * least
+        assert least <= members.compression() < 1.08 * least
     assert np.mean(error**2) / 256 < most_error
 
 

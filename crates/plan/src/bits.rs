@@ -15,8 +15,11 @@ pub(crate) const SMALL_RING: usize = 16;
 const BIT: usize = 1 << 16;
 /// What the mean hop towards an owner may have beyond the narrowest width.
 const BUDGET: usize = 3 * BIT / 32;
+/// Votes and pings take a few kilobytes a step. A shorter result than this pays for them out of its
+/// budget, down to the quarter that keeps three levels for the leaves alone.
+const AMPLE_BYTES: usize = 320 << 10;
 
-/// One step to a wider grid. Its figures are those of a result of 2 bits.
+/// One step to a wider grid.
 struct Widening {
     to_extra_bits: i8,
     cost: usize,
@@ -24,26 +27,41 @@ struct Widening {
     gain: usize,
 }
 
-/// From three levels to four, to eight and to sixteen. The error that is left is not worth a bit.
+/// Beside a result of 2 bits: to four levels, to eight and to sixteen. Wider results take the same steps.
 const WIDENINGS: [Widening; 3] = [
     Widening { to_extra_bits: 0, cost: 3 * BIT / 8, gain: 267 },
     Widening { to_extra_bits: 1, cost: BIT, gain: 96 },
     Widening { to_extra_bits: 2, cost: BIT, gain: 27 },
 ];
 
+/// To the same three grids, which takes twice the budget.
+const WIDENINGS_OF_ONE_BIT: [Widening; 3] = [
+    Widening { to_extra_bits: 1, cost: BIT, gain: 436 },
+    Widening { to_extra_bits: 2, cost: BIT, gain: 96 },
+    Widening { to_extra_bits: 3, cost: BIT, gain: 27 },
+];
+
 /// For each node of the tree, the bits beyond the result's with which it sends its sum.
 ///
-/// If `narrow`, they start from the grid below the result's.
-pub(crate) fn extra_bits(tree: &Tree, narrow: bool) -> Vec<i8> {
+/// If `narrow`, they start from the grid below that of the result, which has so many `bits`.
+pub(crate) fn extra_bits(tree: &Tree, bits: u8, narrow: bool, result_bytes: usize) -> Vec<i8> {
     let mut extra_bits = vec![-i8::from(narrow); tree.node_count()];
     if !narrow && tree.member_count() <= SMALL_RING {
         return extra_bits;
     }
+    let (widenings, budget) = match (bits, narrow) {
+        (1, _) => (&WIDENINGS_OF_ONE_BIT[..], 2 * BUDGET),
+        (_, false) => (&WIDENINGS[1..], BUDGET),
+        (_, true) => (
+            &WIDENINGS[..],
+            BUDGET * result_bytes.clamp(AMPLE_BYTES / 4, AMPLE_BYTES) / AMPLE_BYTES,
+        ),
+    };
     let mut offers = Vec::new();
     for Group { parts, .. } in tree.groups() {
         // A member that alone had a wider grid would load its link unevenly.
         for &part in parts.iter().filter(|&&part| tree.members_in(part) > 1) {
-            for widening in &WIDENINGS[usize::from(!narrow)..] {
+            for widening in widenings {
                 // It sends nothing for the chunks in which it is picked.
                 let cost = widening.cost - widening.cost / parts.len();
                 let gain = widening.gain * tree.members_in(part);
@@ -52,7 +70,7 @@ pub(crate) fn extra_bits(tree: &Tree, narrow: bool) -> Vec<i8> {
         }
     }
     offers.sort_unstable();
-    let mut left = BUDGET * (tree.member_count() - 1);
+    let mut left = budget * (tree.member_count() - 1);
     for (_, part, cost, bits) in offers {
         let Some(rest) = left.checked_sub(cost) else { break };
         (left, extra_bits[part]) = (rest, bits);

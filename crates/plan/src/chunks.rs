@@ -16,6 +16,8 @@ const LARGEST_PLAIN_BYTES: usize = 256 << 10;
 const CHEAP_BYTES: usize = 8 << 10;
 /// Below this, a chunk costs more in framing and system calls than it gains.
 const SMALLEST_BYTES: usize = 2 << 10;
+/// Each chunk has owners of its own, and a member needs a link to each.
+pub(crate) const SMALL_STEPS_CHUNKS: usize = 4;
 const SAMPLED_BLOCKS: usize = 16;
 const SHORT_CHUNKS: usize = 16;
 const SHORTER_BY: usize = 8;
@@ -25,6 +27,11 @@ pub(crate) fn is_tiny(result_bytes: usize) -> bool {
     result_bytes < 2 * SMALLEST_BYTES
 }
 
+/// Whether a result of this size is too short to give each member of a star a cheap chunk.
+pub(crate) fn is_small(result_bytes: usize) -> bool {
+    result_bytes < 16 * CHEAP_BYTES
+}
+
 /// The first block of each chunk, followed by `block_count`.
 pub(crate) fn cut(
     block_count: usize,
@@ -32,11 +39,13 @@ pub(crate) fn cut(
     bits: u8,
     periods: &[usize],
     ends_short: bool,
+    most: usize,
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
     let block_bytes = typical_block_bytes(block_count, result_len);
     let largest_bytes = if bits == 32 { LARGEST_PLAIN_BYTES } else { LARGEST_BYTES };
-    let usual = count(total_bytes, block_bytes, largest_bytes, periods).min(block_count).max(1);
+    let usual =
+        count(total_bytes, block_bytes, largest_bytes, periods).min(block_count).min(most).max(1);
     let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
     let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
     let usual_bytes = total_bytes - short * short_bytes;

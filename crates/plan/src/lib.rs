@@ -27,6 +27,9 @@ pub use schedule::{Schedule, UnknownSchedule};
 pub use site::{Site, distance, hall_of};
 use tree::Tree;
 
+/// With more members, `nested` has three levels or more.
+const LARGE_RING: usize = 96;
+
 /// One end of a message on its way to a chunk's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hop {
@@ -85,6 +88,7 @@ impl Path {
 pub struct Plan {
     schedule: Schedule,
     bits: u8,
+    result_bytes: usize,
     /// By node of the tree.
     extra_bits: Vec<i8>,
     reduce: Path,
@@ -112,31 +116,41 @@ impl Plan {
         let sites = &Vec::from_iter(sites.iter().map(|&site| site.into()));
         assert!(!sites.is_empty(), "a ring has at least one member");
         // A tiny step costs the latency of its hops, not the time of its bytes.
-        let tiny = chunks::is_tiny(result_len(0..block_count));
+        let result_bytes = result_len(0..block_count);
+        let tiny = chunks::is_tiny(result_bytes);
+        // So does a small one in a large ring, and there each link's pings weigh on its bytes too.
+        let small = schedule == Schedule::Auto
+            && sites.len() > LARGE_RING
+            && chunks::is_small(result_bytes);
         let schedule = match schedule {
             Schedule::Auto if tiny || sites.len() <= bits::SMALL_RING => Schedule::Direct,
+            Schedule::Auto if small => Schedule::Direct,
             Schedule::Auto => Schedule::Nested,
             chosen => chosen,
         };
         let (tree, reduce, gather) = match schedule {
             Schedule::Flat => (Tree::flat(sites.len()), Path::Ring, Path::Ring),
             Schedule::Nested | Schedule::Auto => (Tree::new(sites, 4), Path::Star, Path::Halving),
-            Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
+            Schedule::Direct if tiny || small => (Tree::new(sites, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
         let picks = Picks::new(&tree);
         // In a star of 16 racks, even a short chunk too many would unbalance its owner.
         let ends_short = schedule == Schedule::Nested;
-        let bounds = chunks::cut(block_count, result_len, bits, picks.periods(), ends_short);
-        let extra_bits = bits::extra_bits(&tree, false);
-        Self { schedule, bits, extra_bits, reduce, gather, tree, picks, bounds }
+        let most = if small { chunks::SMALL_STEPS_CHUNKS } else { usize::MAX };
+        let bounds = chunks::cut(block_count, result_len, bits, picks.periods(), ends_short, most);
+        let extra_bits = bits::extra_bits(&tree, bits, false, result_bytes);
+        Self { schedule, bits, result_bytes, extra_bits, reduce, gather, tree, picks, bounds }
     }
 
     /// Gives a coarser grid to the hops that carry the fewest gradients: 2 bits then make 16x.
     pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
         // A flat ring's hops carry many gradients, although each part is one member.
         let narrow = narrow && self.schedule != Schedule::Flat;
-        Self { extra_bits: bits::extra_bits(&self.tree, narrow), ..self }
+        Self {
+            extra_bits: bits::extra_bits(&self.tree, self.bits, narrow, self.result_bytes),
+            ..self
+        }
     }
 
     /// Adds the blocks up to `end`, which most steps leave empty. The others keep their chunks.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Schedule {
-    /// `Direct` for up to 16 members, or for a step so small that only its hops matter.
+    /// `Direct` for up to 16 members, or for a step so small that its hops matter most.
     /// Otherwise `Nested`.
     #[default]
     Auto,

@@ -28,6 +28,7 @@ TRAINING_TUNING = {"drains": False}
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {-1: 240, 0: 255, 1: 12, 2: 3}
+_HOPS_AT_1_BIT = {0: 240 + 255, 3: 15}
 _NARROW_BITS = {2: 1.625, 3: 2.6875, 4: 3.5}
 """Of a narrow hop, where that is not a whole bit fewer: it has 3, 6 or 11 levels."""
 _SCALE_BITS = 8 * 52 / (64 * 64)
@@ -84,5 +85,6 @@ def _budget(compression: float) -> float:
 def _cost(bits: int, job_bits: int) -> float:
     """The mean bits of a value on a hop. A tensor that is wider than the job is never narrowed."""
     least = _NARROW_BITS.get(bits, max(1, bits - 1)) if bits == job_bits else bits
-    total = sum(count * min(8, max(least, bits + extra)) for extra, count in _HOPS.items())
-    return total / sum(_HOPS.values()) + _SCALE_BITS
+    hops = _HOPS_AT_1_BIT if job_bits == 1 else _HOPS
+    total = sum(count * min(8, max(least, bits + extra)) for extra, count in hops.items())
+    return total / sum(hops.values()) + _SCALE_BITS

@@ -38,6 +38,18 @@ fn narrow_first_hops_make_it_16x_and_stay_balanced() {
 }
 
 #[test]
+fn a_small_step_of_a_large_ring_leaves_3_kb_for_votes_and_pings_within_16x() {
+    for values in (75..400).step_by(25).map(|tiles| tiles * 4096) {
+        for racks in [vec![256], vec![16; 16], uneven_racks(256)] {
+            let cost = Step::new(&racks, Auto, 2, values).with_narrow_first_hops(true).cost();
+            let left = cost.mean_bytes * (cost.compression / 16.0 - 1.0);
+            println!("{values} values: {left:.0} bytes are left, {cost:.3?}");
+            assert!(left > 3000.0 && cost.error < 0.7);
+        }
+    }
+}
+
+#[test]
 fn equal_racks_are_loaded_equally() {
     // The budget may give only some racks their last bit.
     for (schedule, imbalance) in [(Flat, 1.005), (Nested, 1.012), (Direct, 1.008)] {

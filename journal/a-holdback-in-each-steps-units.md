@@ -33,18 +33,37 @@ Standard errors are 0.01 on steady text, 0.03 on spikes, 0.08 on two optimizers 
 `recent` returns in small steps what it took from large ones, at their size. The raw difference piles up wherever size and direction go together, as when two tasks pull against each other.
 The old limit looked at the overlap of the residual with one step's input, less what chance gives. A pull below that never shows, and adds up for ever.
 
-Let `m = a·x − f·s·recent` be what the holdback and its release add to the residual `r`. If `⟨r, m⟩` is positive, the owner also sends `r·⟨r, m⟩ / |r|²`.
-That is a projection, so it only shortens `m`, and the bound on a step stands. On average the residual's energy then changes by at most
+Let `m = a·x − f·s·recent` be what the holdback and its release add to the residual `r`, and `p` the share of `r` that the plain rule would repay. The owner repays
 
-    |m|² + ε²·|message|² − 2·min(0.015·|r|², ε²s²)
+    max(0, p + ⟨r, m⟩ / |r|²)
 
-At 2 bits the first two terms come to about `0.15 s²` in steady steps, and the last reaches `0.27 s²`. So the residual settles near five times a large step's energy, whatever the directions.
-This needs `|m|` to be about `a·s`. It may be `0.28 s` if `recent` is large and opposes the input, and for inputs that keep doing so the bound is only measured.
+of `r`. So `r` shrinks along itself at least as a repayment would shrink it, whatever the holdback pushes in. The extra payment is a projection of `m`, which only shortens that, so the bound on a step stands.
+On average the residual's energy then changes by at most
+
+    |m|² + ε²·|message|² − 2·min(0.02·|r|², ε²s²)
+
+At 2 bits the first two terms come to about `0.15 s²` in steady steps, and the last reaches `0.27 s²`. So the residual settles near four times a large step's energy, whatever the directions.
+This needs `|m|` to be about `a·s`. It may be `0.27 s` if `recent` is large and opposes the input, and for inputs that keep doing so the bound is only measured.
 
 It replaces the fade beside a large residual, the limit on overlap, and the special terms that kept the holdback out of `recent`.
-My first form let the push reach a third of the repayment, and repaid 1%. A constant gradient then left 13 steps' energy with its owner, against under 8 before.
+It took three forms:
 
-The model's debts show the price of fairness. With a push allowed and 0.5% repaid, two optimizers had a gap of 0.31 and a residual of 16 steps' energy. With no push and 1% they had 0.39 and 7, but that run also held back more.
+| | a constant gradient's residual, in steps' energy | speech, in the model | two optimizers, in the model |
+|---|--:|--:|--:|
+| for comparison, the old holdback on the new tree | under 8 | -0.02 | 0.42 |
+| the push may reach a third of a full repayment, and 0.5% to 1% is repaid | 13 | | 0.31 |
+| no push, and 1.5% is repaid on top of `recent`'s 2.5% | under 8 | 0.14 | about 0.4 |
+| **`recent`'s 2% counts towards the repayment** | under 8 | 0.03 | 0.41 |
+
+Speech has one or two seeds, which agree within 0.02. I had chosen the second form on text alone, and five seeds through `Job` then showed speech at +0.14%: paying both accounts returns the holdback at 4% a step, which is too fast.
+So speech's five seeds below have been looked at once before, although the third form was chosen in the model, on others.
+
+**Two optimizers are the price of a tight bound.** The raw residual can only be repaid in large steps, so the larger task gets back all that it gave, and the smaller one does not.
 
 ## Through `Job`
 
+[The table](../docs/accuracy.md#recipes-through-job) has the result. Buckets, spikes and SGD's floor are now well within the target, and the turns are at its edge, within their noise.
+
+**Two optimizers still miss it, and have not improved**: +0.57% ± 0.08, where the last codec had +0.49% on other seeds. With `tuning={"shrink": 0}` the same seeds give +0.32% ± 0.08.
+I did not make that the default for optimizers that share parameters. It still misses, and in the model it moves the same 0.25% to the larger task.
+What would help both is less noise: 0.7 of it gave 0.10 and 0.15 in the model, with no holdback.

@@ -24,6 +24,10 @@ No hop gets over two extra bits, where some had four. That costs about 0.01 of e
 **What it costs.** A small ring's leaves had 1.43 bits and now have 1.63. So the small text model of `make job-accuracy` went from 16.0x to 15.3x on 8 workers.
 Racks of 4 or fewer have two levels of narrow hops, and about the old error. Fifteen members now send to one port at once, and a member has several times the connections.
 
+**Small steps.** A model of 3e5 values then got only 15.8x at 256 workers. Its chunks made 16.1x, and votes and pings took 2 to 5 kB a step, since each link is pinged once a second and stars have more links.
+I first loosened the test, which was wrong: the compression is a promise. Now a result of under 320 KiB has a smaller budget, down to a quarter. And above 96 members, one of under 128 KiB goes by `direct` in four chunks, which needs fewer links.
+By the routes, its error is then 0.56 and 5 kB are left. Its busiest link carries 4.5 times the mean, which is 0.7 MB.
+
 ## Chunks: a wrong guess
 
 A profile gave messages 45% of a worker's CPU, so I halved them: 64 long chunks, and four laps of short ones that halve towards the step's end.
@@ -57,4 +61,16 @@ Without halls it is the same as before. Gossip, attendance and collectives use i
 The engine sent no chunk until the step's weight had come back, since the old codec scaled by it. Only decoding needs it now, so the hold is gone. That saves one trip through the tree at a step's start, which was not timed apart.
 
 ## Measured
+
+| | goal | result | how |
+|---|--:|--:|---|
+| a step's error at 256 workers and 16x, on Gaussian gradients | 0.5 | 0.43 to 0.46 | a real ring's first five steps, before any holdback, with the full budget |
+| the same on the benchmark's gradients | | 0.25, from 0.46 | the runs above |
+| bytes on a line of 1/64 with 30 ms, over one result each way | 2.2 | 1.61 | one run of `python -m benchmarks.sites paths`, with tapered chunks. The routes give 1.5 with either |
+| 256 and 1,000 workers, against the last release's time | 0.6 | **missed** | see below |
+
+The last row is limited by cores, so it needs a cheaper codec and cheaper messages, and no plan that I found helps. Stars cost about 8% where the wire is the limit, at 256 workers.
+The plan as it stands, with the tuned codec, has not been timed on an idle machine. Nor has its tail: on a crowded one, 32 workers exposed 67 ms after a backward pass, and 60 on the old tree.
+
+Leads: spare the pings of links that only carry chunks, give a star's senders turns so that its port never queues, and count resends in the lab.
 

@@ -31,7 +31,7 @@ Standard errors are 0.01 on steady text, 0.03 on spikes, 0.08 on two optimizers 
 ## The bound on the residual
 
 `recent` returns in small steps what it took from large ones, at their size. The raw difference piles up wherever size and direction go together, as when two tasks pull against each other.
-The old limit looked at the overlap of the residual with one step's input, less what chance gives. A pull below that never shows, and adds up for ever.
+The old limit looked at the overlap of the residual with one step's input, less what chance gives. That says little in a small step, to which any residual is large.
 
 Let `m = a·x − f·s·recent` be what the holdback and its release add to the residual `r`, and `p` the share of `r` that the plain rule would repay. The owner repays
 

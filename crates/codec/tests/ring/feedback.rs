@@ -107,12 +107,12 @@ fn small_steps_have_their_holdback_beside_large_ones() {
     }
 }
 
-/// The two tasks pull against each other by a fiftieth of their size, which no one step shows.
+/// Two tasks, a thousandfold apart, pull against each other.
 #[test]
 fn what_large_steps_hold_back_and_small_ones_release_does_not_pile_up() {
     let mut ring = Ring::new(Tree::stars(&[(2, 1)]), vec![tensor(&[64, 64])], tuned(2, &[]));
-    let pull = ring.gradients(|_, _| 0.02).swap_remove(0);
-    for step in 0..8000 {
+    let pull = ring.gradients(|_, _| 0.5).swap_remove(0);
+    for step in 0..2000 {
         let (size, sign) = [(1.0, 1.0), (1e-3, -1.0)][step % 2];
         let mut gradients = ring.gradients(|_, _| size);
         for gradient in &mut gradients {

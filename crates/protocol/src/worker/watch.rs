@@ -264,6 +264,7 @@ mod tests {
     use crate::numbering::Mark;
     use crate::quorum::Quorum;
     use crate::view::Absentee;
+    use crate::view::Member;
 
     #[test]
     fn an_absence_is_timed_afresh_after_a_missed_view() {
@@ -304,6 +305,32 @@ mod tests {
         let [line] = &Vec::from_iter(warnings)[..] else { panic!("not one line") };
         assert!(line.contains("392 more, of norms up to 4.000e2, are written off"), "{line}");
         assert_eq!(watch.write_offs.len(), 400);
+    }
+
+    /// How many of a ring's members warn that its last has died.
+    fn warnings_of_a_death(workers: u64) -> usize {
+        let founder = |id| candidate(&format!("w{id}"), id, &[]).worker.into();
+        let founders = Vec::from_iter((0..workers).map(founder));
+        let first = bootstrap(&founders, Quorum::majority_of(founders.len()), 1);
+        let mut next = first.clone();
+        let Member { worker, version, gone, .. } = next.members.pop().expect("it has members");
+        let (ended, reason) = (next.start, Reason::Died);
+        next.absent.push(Absentee { worker, version, gone, ended, reason, norm: 0.0 });
+        next.ring.number += 1;
+        let warns = |&rank: &usize| {
+            let (mut watch, mut outbox) = (Watch::default(), Outbox::default());
+            for view in [&first, &next] {
+                watch.enter_ring(view, Some(rank), None, &mut outbox, Duration::ZERO);
+            }
+            std::iter::from_fn(|| outbox.pop())
+                .any(|it| matches!(it, Output::Log(Level::Warning, _)))
+        };
+        (0..next.members.len()).filter(warns).count()
+    }
+
+    #[test]
+    fn all_of_a_small_ring_warn_of_an_eviction_and_two_of_a_large_one() {
+        assert_eq!([8, 100].map(warnings_of_a_death), [7, 2]);
     }
 
     #[test]

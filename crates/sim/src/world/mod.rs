@@ -198,9 +198,10 @@ impl World {
 
     /// Enough hosts for the ring's quorum, or for its floor if the operator can say who is gone.
     fn staff(&mut self) -> Vec<usize> {
-        let quorum = self.env.checker.newest_view().quorum;
-        let may_shrink = self.env.store.ring().is_some_and(|it| self.env.store.vouches_for(it));
-        self.staff_of(if may_shrink { quorum.floor() } else { quorum.min_workers })
+        let (store, view) = (&self.env.store, self.env.checker.newest_view());
+        // The places that a short ring lacks may have nobody left to name.
+        let may_shrink = store.ring().is_some_and(|it| store.vouches_for(it)) && !view.is_short();
+        self.staff_of(if may_shrink { view.quorum.floor() } else { view.quorum.min_workers })
     }
 
     /// Leaves one host for each name, brings back enough of the retired, and returns those in use.

@@ -22,7 +22,7 @@ from ringsum.torch import Batches, Job, Stream
 STEPS, MICRO_BATCHES, ODD_SHARE = 60, 4, 0.01
 
 
-def time_rounds(data: Data, workers: int) -> float:
+def time_rounds(data: Data, workers: int, is_constant: bool) -> float:
     dice, apply, seconds = np.random.default_rng(0), Rounds._apply, list[float]()
 
     def note_like(own: Notes) -> Note:
@@ -57,7 +57,11 @@ def time_rounds(data: Data, workers: int) -> float:
             data,
             steps=STEPS,
             update=lambda: None,
-            micro_batches=MICRO_BATCHES,
+            **(
+                {"batches_per_step": MICRO_BATCHES * workers}
+                if is_constant
+                else {"micro_batches": MICRO_BATCHES}
+            ),
         )
     return median(seconds)
 
@@ -67,11 +71,15 @@ def shards(count: int) -> Stream:
 
 
 if __name__ == "__main__":
+    seconds = np.random.default_rng(0).gamma(4, 3, 5_000_000).clip(0.3, 40)
     kinds = {
+        "durations": Batches.by_duration(range(len(seconds)), seconds, 200.0),
         "batches": Batches(range(30_000_000), 16),
         "stream": shards(30_000),
         "mix": Stream.mix({shards(20_000): 0.8, shards(10_000): 0.2}),
     }
     for workers in map(int, sys.argv[1:] or ["1", "1000"]):
-        times = (f"{k} {1e3 * time_rounds(data, workers):.2f} ms" for k, data in kinds.items())
-        print(f"{workers} workers:", ", ".join(times))
+        for is_constant in False, True:
+            ms = {k: 1e3 * time_rounds(data, workers, is_constant) for k, data in kinds.items()}
+            way = f"{workers} workers{', batches_per_step' * is_constant}:"
+            print(way, ", ".join(f"{kind} {each:.2f} ms" for kind, each in ms.items()))

@@ -10,6 +10,7 @@ from ringsum.core.settings import Settings
 from ringsum.core.state import Access
 
 _Array = NDArray[np.float32]
+_Flags = NDArray[np.bool_]
 _Integers = NDArray[np.int64]
 
 VERSION: str
@@ -31,35 +32,41 @@ def play_hands(
     first_seat: int,
     seats: _Integers,
     turn: dict[str, Any],
-    ends: NDArray[np.bool_] | Callable[[int, int, int, int], bool],
+    ends: _Flags | Callable[[int, int, int, int], bool],
     most: _Integers,
     checksums: _Integers | None,
 ) -> _Integers: ...
-def survey_hands(hands: _Integers, source: int) -> tuple[int, int]: ...
-def tidy_hands(hands: _Integers, source: int, lanes: int) -> None: ...
-def fill_hands(hands: _Integers, source: int, cards: _Integers) -> None: ...
-def deal_evenly(hands: _Integers, cards: _Integers, deal: dict[str, Any]) -> None: ...
-def share_out(
-    hands: _Integers,
-    is_indexed: bool,
-    slowness: NDArray[np.float64],
-    present: NDArray[np.bool_],
-    planned: _Integers,
-    wanted: int,
-    first_seat: int,
-) -> _Integers: ...
-def time_seats(
-    hands: _Integers,
-    is_indexed: bool,
-    slowness: NDArray[np.float64],
-    seats: _Integers,
-    taken: _Integers,
-    seconds: NDArray[np.float64],
-) -> None: ...
+def oldest_epoch(hands: _Integers, source: int) -> int: ...
+def tidy_hands(hands: _Integers, lanes: int) -> None: ...
 def split_notes(
     notes: Mapping[str, bytes], size: int, processes: int, draw_size: int
 ) -> tuple[bytes, bytes, dict[str, bytes]]: ...
 def uninterrupted(work: Callable[[], None]) -> None: ...
+
+class Quotas:
+    draws: int
+    slots: int
+    is_fixed: bool
+    most: _Integers
+    def __init__(
+        self, lanes: int | None, draws: int, per_step: Any, has_deadline: bool
+    ) -> None: ...
+    def tick(self, step: int) -> int: ...
+    def resume(self, seats: int) -> None: ...
+    def reseat(self, stays: _Flags, new: int) -> None: ...
+    def time(self, hands: _Integers, seats: _Integers, taken: _Integers, seconds: Any) -> None: ...
+    def hear(self, step: int, counted: _Integers, heard: _Flags) -> None: ...
+    def plan(self, step: int, present: _Flags) -> None: ...
+    def deal(
+        self,
+        hands: _Integers,
+        present: _Flags,
+        step: int,
+        take: Any,
+        first_seat: int,
+        has_costs: bool,
+    ) -> None: ...
+    def share_out(self, hands: _Integers, present: _Flags, step: int) -> None: ...
 
 class Bucket:
     def __init__(

@@ -140,7 +140,7 @@ def test_a_faster_worker_takes_more_of_a_step(kind):
     data = Batches(range(9000), 1) if kind == "batches" else long_data(kind)
     table, crew, paces = Table(data, per_step=45), crew_of(5), {"w0": 2.0, "w4": 2 / 3}
     for _ in range(25):
-        table.play(crew, crew, seconds=lambda name, due: len(due) * paces.get(name, 1.0))
+        table.play(crew, crew, seconds=lambda name: paces.get(name, 1.0))
     sizes = [len(table.members[name]) for name in crew]
     assert sum(sizes) == 45 and sizes == pytest.approx([4.5, 9, 9, 9, 13.5], abs=1)
 
@@ -149,7 +149,7 @@ def test_a_faster_worker_takes_more_of_a_step(kind):
 def test_with_fewer_batches_than_workers_each_has_its_turn(kind):
     table, crew, members = Table(long_data(kind), per_step=3), crew_of(12), Counter()
     for _ in range(40):
-        table.play(crew, crew, seconds=lambda name, _: 1 + int(name[1:]) / 6)
+        table.play(crew, crew, seconds=lambda name: 1 + int(name[1:]) / 6)
         members.update([*table.members])
     assert members.keys() == {*crew}
 

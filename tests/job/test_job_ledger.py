@@ -11,7 +11,6 @@ import pytest
 from ringsum.job import Batches, BatchId, JobError, Stream
 from ringsum.job.data import Catalogue
 from ringsum.job.ledger import Ledger
-from ringsum.job.quotas import Quotas
 from ringsum.job.seeds import Permutation
 
 LENGTHS = [1, 9, 3, 30, 1, 1, 7, 12, 2, 5, 18]
@@ -22,10 +21,10 @@ class Table:
 
     def __init__(self, data, draws=2, turns=1, epochs=3, **way):
         self.catalogue = Catalogue(data, 0, "train", is_training=True)
-        self.ledger = Ledger(self.catalogue, Quotas(draws, **way), turns, epochs)
+        self.ledger = Ledger(self.catalogue, draws, turns, epochs, **way)
         self.turns, self.step, self.turn = turns, 0, 0
 
-    def play(self, crew, present, takes=lambda name, most: most, seconds=lambda name, due: 0.0):
+    def play(self, crew, present, takes=lambda name, most: most, seconds=lambda name: 0.0):
         """Returns the batches that the workers drew, once the ledger has derived the same."""
         ledger, catalogue, when = self.ledger, self.catalogue, (self.step, self.turn)
 
@@ -41,10 +40,10 @@ class Table:
             row[: len(each)] = each
         played = ledger.seats_of(draws), np.array([*map(taken.get, draws)], int)
         if not self.turn:
-            ledger.time(*played, np.array([seconds(*each) for each in self.members.items()]))
+            ledger.quotas.time(ledger.hands, *played, np.array([*map(seconds, draws)], float))
         counted = ledger.count(*played, ended, *when)
         if not self.turn:
-            ledger.quotas.hear(self.step, counted[:, 0], ledger.flags_of(present))
+            ledger.quotas.hear(self.step, counted, ledger.flags_of(present))
         derived = sorted((ledger.seats[seat], BatchId(*batch)) for seat, *batch in counted.tolist())
         assert derived == sorted((k, b) for k, (due, _) in draws.items() for b in due)
         ledger.seat(crew, present, [*taken.values()])

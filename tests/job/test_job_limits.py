@@ -8,7 +8,6 @@ from job_scripts import Script
 from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.failures import Failures
 from ringsum.job.ledger import Ledger
-from ringsum.job.quotas import Quotas
 from ringsum.torch import Batches, JobError
 
 
@@ -18,7 +17,7 @@ class Crowd:
     def __init__(self, workers, is_training=True):
         self.names, self.dropped = [f"w{rank}" for rank in range(workers)], []
         self.catalogue = Catalogue(Batches(range(10**5), 1), 0, "data", is_training=is_training)
-        self.ledger = Ledger(self.catalogue, Quotas(1), 1, 1)
+        self.ledger = Ledger(self.catalogue, 1, 1, 1)
         self.ledger.seat(self.names, self.names, 0)
         log = SimpleNamespace(add=lambda dropped, warning: self.dropped.append(dropped.unit))
         self.failures, self.rounds = Failures(100, log), 0

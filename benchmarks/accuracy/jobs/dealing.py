@@ -25,7 +25,7 @@ ARMS: dict[str, tuple[int, dict[str, Any]]] = {
     "float32": (1, {"micro_batches": STEP_BATCHES}),
     "by cost": (4, {"micro_batches": 4}),
     "batches_per_step": (3, {"batches_per_step": STEP_BATCHES}),
-    "step_seconds": (4, {"step_seconds": 4.6}),
+    "step_seconds": (4, {"step_seconds": 4.15}),  # So that its mean step has 16 batches too.
 }
 
 
@@ -79,7 +79,7 @@ def main() -> None:
     parser.add_argument("--at-once", type=int, default=2, help="runs at the same time")
     options, losses = parser.parse_args(), dict[tuple[str, int], float]()
     TASK.prepare()
-    processes.preload(__spec__.name)
+    processes.preload(f"{__package__}.tasks", "ringsum.job")
 
     def finish(arm: str, seed: int) -> None:
         results = processes.run_workers(partial(train, arm), ARMS[arm][0], seed, corpora.CACHE)

@@ -1,4 +1,4 @@
-//! Shares out a step's batches, so that all seats end it together. See `job/quotas.py`.
+//! Shares out a step's batches, so that all seats end it together.
 //!
 //! Every worker must get the same bits, so this uses only the four operations of IEEE 754.
 
@@ -6,11 +6,10 @@ use std::array::from_fn;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use numpy::prelude::*;
-use numpy::{PyArray1, PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
 use crate::job::{CHECKSUM, EPOCH, Hands, NONE, shape_and_values};
+use crate::quotas::Seat;
 
 /// A batch's time goes with its padded size, with that times its length (attention), and with its
 /// number of items, in shares that depend on the model. So a deal levels all three.
@@ -18,11 +17,8 @@ type Cost = [f64; 3];
 const EMPHASES: Cost = [0.5, 0.4, 0.1];
 const ROUNDS_OF_TRADES: usize = 32;
 const MOST_OFFERED: usize = 6;
-/// A seat within this factor of the usual pace counts as having it, so that noise moves no batch.
-const LIKE_THE_REST: f64 = 1.125;
 /// In average batches. A step takes one of the next step's batches only if that gains so much.
 const UNPLANNED: f64 = 1.5;
-const SLOWNESS_RANGE: (f64, f64) = (1.0 / 64.0, 64.0);
 
 /// Indexed cards have a shape where a shard has its checksum: a count, and a float32's bits.
 ///
@@ -59,11 +55,7 @@ fn total(cost: Cost) -> f64 {
     cost[0] + cost[1] + cost[2]
 }
 
-fn effective(slowness: f64) -> f64 {
-    if (1.0 / LIKE_THE_REST..LIKE_THE_REST).contains(&slowness) { 1.0 } else { slowness }
-}
-
-fn cards_in(hand: &[i64], columns: usize) -> impl Iterator<Item = &[i64]> {
+pub fn cards_in(hand: &[i64], columns: usize) -> impl Iterator<Item = &[i64]> {
     hand.chunks_exact(columns).take_while(|card| card[EPOCH] != NONE)
 }
 
@@ -162,46 +154,38 @@ fn round_off(shares: &mut [Share]) {
 }
 
 /// One deal of indexed cards.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-pub struct Deal<'py> {
+pub struct Deal<'a> {
     /// The most cards that each seat may be given.
-    room: PyReadonlyArray1<'py, i64>,
-    slowness: PyReadonlyArray1<'py, f64>,
+    pub room: &'a [usize],
+    pub seats: &'a [Seat],
     /// The cards before this slot are for an earlier step.
-    start: usize,
-    first_seat: usize,
+    pub start: usize,
+    pub first_seat: usize,
     /// Seats may get unequal numbers of cards, if that makes their times more equal.
-    may_grow: bool,
+    pub may_grow: bool,
 }
 
 /// Adds `cards` to tidy hands, so that all take the same time. Each seat's come cheapest first,
 /// since the last backward pass hides the sum, and a sharded replica waits in each pass.
-#[pyfunction]
-pub fn deal_evenly(
-    mut hands: Hands<'_>,
-    cards: PyReadonlyArray1<'_, i64>,
-    deal: Deal<'_>,
-) -> PyResult<()> {
-    let ([seats, _, slots, columns], values) = shape_and_values(&mut hands)?;
-    let cards: Vec<&[i64]> = cards.as_slice()?.chunks_exact(columns).collect();
+pub fn deal_evenly(hands: &mut Hands<'_>, cards: &[i64], deal: &Deal<'_>) -> PyResult<()> {
+    let ([seats, _, slots, columns], values) = shape_and_values(hands)?;
+    let cards: Vec<&[i64]> = cards.chunks_exact(columns).collect();
     let scale = Scale::of(values.chunks_exact(columns).chain(cards.iter().copied()));
     let costs: Vec<Cost> = cards.iter().map(|card| scale.cost(card)).collect();
-    let (room, slowness) = (deal.room.as_slice()?, deal.slowness.as_slice()?);
 
     let (mut shares, mut soonest) = (Vec::new(), Soonest::new(deal.first_seat, seats));
     for (seat, hand) in values.chunks_exact(slots * columns).enumerate() {
-        let slowness = effective(slowness[seat]);
+        let (slowness, room) = (deal.seats[seat].slowness(), deal.room[seat]);
         let held = cards_in(hand, columns).skip(deal.start);
         let time = held.fold([0.0; 3], |time, card| added(time, scale.cost(card), slowness));
-        shares.push(Share { cards: Vec::new(), room: room[seat] as usize, slowness, time });
+        shares.push(Share { cards: Vec::new(), room, slowness, time });
     }
     if deal.may_grow {
         round_off(&mut shares);
     }
     // Counts are surer than costs, so the trades start from even counts.
     let mut ends: Vec<f64> = shares.iter().map(|it| total(it.time) + it.slowness).collect();
-    (0..seats).filter(|&seat| room[seat] > 0).for_each(|seat| soonest.push(seat, ends[seat]));
+    (0..seats).filter(|&seat| deal.room[seat] > 0).for_each(|seat| soonest.push(seat, ends[seat]));
     for (card, &cost) in costs.iter().enumerate() {
         let seat = soonest.pop().expect("the ledger takes no more cards than there is room for");
         let share = &mut shares[seat];
@@ -224,7 +208,7 @@ pub fn deal_evenly(
 }
 
 /// The cost of each seat's next batches. A stream's are unknown, and so are alike.
-struct Queues<'a> {
+pub struct Queues<'a> {
     values: &'a [i64],
     hand: usize,
     columns: usize,
@@ -232,13 +216,13 @@ struct Queues<'a> {
 }
 
 impl<'a> Queues<'a> {
-    fn of(hands: &'a mut Hands<'_>, is_indexed: bool) -> PyResult<Self> {
+    pub fn of(hands: &'a mut Hands<'_>, is_indexed: bool) -> PyResult<Self> {
         let ([_, sources, slots, columns], values) = shape_and_values(hands)?;
         let scale = is_indexed.then(|| Scale::of(values.chunks_exact(columns)));
         Ok(Self { values, hand: sources * slots * columns, columns, scale })
     }
 
-    fn cost(&self, seat: usize, draw: usize) -> Option<f64> {
+    pub fn cost(&self, seat: usize, draw: usize) -> Option<f64> {
         let mut slots = self.values[seat * self.hand..][..self.hand].chunks_exact(self.columns);
         match &self.scale {
             Some(scale) => slots.nth(draw).filter(|it| it[EPOCH] != NONE).map(|it| scale.cost(it)),
@@ -249,62 +233,28 @@ impl<'a> Queues<'a> {
 }
 
 /// How many of the `wanted` batches each of the seats that are `present` is to take: those in all
-/// their queues that should end first. Those beyond what was `planned` for this step count as later.
-#[pyfunction]
-pub fn share_out<'py>(
-    mut hands: Hands<'py>,
-    is_indexed: bool,
-    slowness: PyReadonlyArray1<'py, f64>,
-    present: PyReadonlyArray1<'py, bool>,
-    planned: PyReadonlyArray1<'py, i64>,
+/// their queues that should end first. One that was not planned for this step counts as later.
+pub fn earliest(
+    queues: &Queues<'_>,
+    seats: &[Seat],
+    present: &[bool],
     wanted: usize,
     first_seat: usize,
-) -> PyResult<Bound<'py, PyArray1<i64>>> {
-    let (py, queues) = (hands.py(), Queues::of(&mut hands, is_indexed)?);
-    let (slowness, present) = (slowness.as_slice()?, present.as_slice()?);
-    let (mut quotas, mut ends) = (vec![0; present.len()], vec![0.0; present.len()]);
-    let (planned, mut soonest) = (planned.as_slice()?, Soonest::new(first_seat, present.len()));
-    let mut offer = |soonest: &mut Soonest, seat: usize, draw: i64| {
-        if let Some(cost) = queues.cost(seat, draw as usize).filter(|_| draw < u16::MAX.into()) {
-            ends[seat] += cost * effective(slowness[seat]);
-            soonest.push(seat, ends[seat] + if draw < planned[seat] { 0.0 } else { UNPLANNED });
+) -> Vec<usize> {
+    let (mut quotas, mut ends) = (vec![0; seats.len()], vec![0.0; seats.len()]);
+    let mut soonest = Soonest::new(first_seat, seats.len());
+    let mut offer = |soonest: &mut Soonest, seat: usize, draw: usize| {
+        if let Some(cost) = queues.cost(seat, draw) {
+            ends[seat] += cost * seats[seat].slowness();
+            soonest
+                .push(seat, ends[seat] + if draw < seats[seat].planned { 0.0 } else { UNPLANNED });
         }
     };
-    (0..present.len()).filter(|&seat| present[seat]).for_each(|seat| offer(&mut soonest, seat, 0));
+    (0..seats.len()).filter(|&seat| present[seat]).for_each(|seat| offer(&mut soonest, seat, 0));
     for _ in 0..wanted {
         let Some(seat) = soonest.pop() else { break };
         quotas[seat] += 1;
         offer(&mut soonest, seat, quotas[seat]);
     }
-    Ok(quotas.into_pyarray(py))
-}
-
-/// Moves the slowness of `seats` towards what their notes show, before their draws are counted.
-///
-/// A seat that gives no seconds has the usual pace.
-#[pyfunction]
-pub fn time_seats(
-    mut hands: Hands<'_>,
-    is_indexed: bool,
-    mut slowness: PyReadwriteArray1<'_, f64>,
-    seats: PyReadonlyArray1<'_, i64>,
-    taken: PyReadonlyArray1<'_, i64>,
-    seconds: PyReadonlyArray1<'_, f64>,
-) -> PyResult<()> {
-    let (queues, slowness) = (Queues::of(&mut hands, is_indexed)?, slowness.as_slice_mut()?);
-    let rows = seats.as_slice()?.iter().zip(taken.as_slice()?).zip(seconds.as_slice()?);
-    let paces = rows.filter_map(|((&seat, &taken), &seconds)| {
-        let cost: f64 = (0..taken as usize).map_while(|at| queues.cost(seat as usize, at)).sum();
-        (cost > 0.0).then(|| (seat as usize, seconds / cost))
-    });
-    let mut paces: Vec<(usize, f64)> = paces.collect();
-    paces.sort_by_key(|&(_, pace)| pace.to_bits());
-    let usual = paces.get(paces.len().saturating_sub(1) / 2).map_or(0.0, |&(_, pace)| pace);
-    for (seat, pace) in paces {
-        let seen = if pace > 0.0 && usual > 0.0 { pace / usual } else { 1.0 };
-        // One stall says little about the next step.
-        slowness[seat] += (seen.min(3.0 * slowness[seat]) - slowness[seat]) / 4.0;
-    }
-    slowness.iter_mut().for_each(|it| *it = it.clamp(SLOWNESS_RANGE.0, SLOWNESS_RANGE.1));
-    Ok(())
+    quotas
 }

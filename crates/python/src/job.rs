@@ -120,10 +120,14 @@ pub fn play_hands<'py>(
     due.into_flattened().into_pyarray(ends.py()).reshape(shape)
 }
 
-/// A source's oldest epoch in any hand, and its number of empty slots.
 #[pyfunction]
-pub fn survey_hands(mut hands: Hands<'_>, source: usize) -> PyResult<(i64, usize)> {
-    let ([_, sources, slots, columns], values) = shape_and_values(&mut hands)?;
+pub fn oldest_epoch(mut hands: Hands<'_>, source: usize) -> PyResult<i64> {
+    Ok(survey(&mut hands, source)?.0)
+}
+
+/// A source's oldest epoch in any hand, and its number of empty slots.
+pub fn survey(hands: &mut Hands<'_>, source: usize) -> PyResult<(i64, usize)> {
+    let ([_, sources, slots, columns], values) = shape_and_values(hands)?;
     let hands = values.chunks_exact(slots * columns).skip(source).step_by(sources);
     let epochs = hands.flat_map(|hand| (0..slots).map(|slot| hand[slot * columns + EPOCH]));
     Ok(epochs.fold((NONE, 0), |(oldest, empty), epoch| {
@@ -131,10 +135,14 @@ pub fn survey_hands(mut hands: Hands<'_>, source: usize) -> PyResult<(i64, usize
     }))
 }
 
-/// Puts a source's oldest cards first, but behind the shards that are being read in `lanes`.
 #[pyfunction]
-pub fn tidy_hands(mut hands: Hands<'_>, source: usize, lanes: usize) -> PyResult<()> {
-    let ([_, sources, slots, columns], values) = shape_and_values(&mut hands)?;
+pub fn tidy_hands(mut hands: Hands<'_>, lanes: usize) -> PyResult<()> {
+    (0..hands.shape()[1]).try_for_each(|source| tidy(&mut hands, source, lanes))
+}
+
+/// Puts a source's oldest cards first, but behind the shards that are being read in `lanes`.
+pub fn tidy(hands: &mut Hands<'_>, source: usize, lanes: usize) -> PyResult<()> {
+    let ([_, sources, slots, columns], values) = shape_and_values(hands)?;
     let (mut order, mut before) = (Vec::new(), vec![0; slots * columns]);
     for hand in values.chunks_exact_mut(slots * columns).skip(source).step_by(sources) {
         order.clear();
@@ -154,16 +162,16 @@ pub fn tidy_hands(mut hands: Hands<'_>, source: usize, lanes: usize) -> PyResult
 }
 
 /// Puts `cards` into a source's empty slots: first all hands' first slots, and so on.
-#[pyfunction]
 pub fn fill_hands(
-    mut hands: Hands<'_>,
+    hands: &mut Hands<'_>,
     source: usize,
-    cards: PyReadonlyArray1<'_, i64>,
+    cards: &[i64],
+    first_seat: usize,
 ) -> PyResult<()> {
-    let ([count, sources, slots, columns], values) = shape_and_values(&mut hands)?;
-    let mut cards = cards.as_slice()?.chunks_exact(columns);
+    let ([count, sources, slots, columns], values) = shape_and_values(hands)?;
+    let mut cards = cards.chunks_exact(columns);
     for slot in 0..slots {
-        for hand in 0..count {
+        for hand in (0..count).map(|at| (first_seat + at) % count) {
             let place = &mut values[((hand * sources + source) * slots + slot) * columns..];
             if place[EPOCH] == NONE {
                 let Some(card) = cards.next() else { return Ok(()) };

@@ -13,22 +13,21 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core.names import by_number
 from ringsum.job.data import BatchId, Catalogue, alone
-from ringsum.job.errors import JobError, blaming
+from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.order import Checksums
-from ringsum.job.quotas import Flags, Quotas
 from ringsum.job.seeds import Integers, Permutation, number_of
+
+Flags = NDArray[np.bool_]
 
 _EPOCH, _UNIT, _CHECKSUM, _POSITIONS = 0, 1, 2, 3
 """A card's columns, as in crates/python/src/job.rs. An indexed card's checksum is its shape."""
 _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
-_MOST_SHARDS_A_STEP = 8
-_TICKS_A_STEP = 1009
-"""If a step has no fixed number. A prime, so that steps begin in all lanes by turns."""
 _MOST_ROUNDS_UNREAD = 64
 """A shard then goes to another worker, which must read past its first part."""
 _SAVED = ("seats", "present", "epoch", "to_skip", "hands", "pool", "cursors", "orders", "lineage")
@@ -38,22 +37,29 @@ def seat_of(worker: str, rank: int) -> str:
     return f"{worker}.{rank}" if rank else worker
 
 
+def _size_of(size: int | Callable[[int], int], step: int) -> int:
+    with blaming(f"batches_per_step, for step {step},"):
+        return whole("batches_per_step", size(step) if callable(size) else size)
+
+
 class Ledger:
     def __init__(
         self,
         catalogue: Catalogue,
-        quotas: Quotas,
+        draws: int,
         turns: int,
         epochs: int | None,
         processes: int = 1,
         *,
         has_epoch_tasks: bool = False,
+        per_step: int | Callable[[int], int] | None = None,
+        has_deadline: bool = False,
     ) -> None:
-        """So many optimizers take `turns` on each batch."""
+        """Each seat has `draws` batches in a step, on which `turns` optimizers take turns."""
         self.processes = self._seats_each = processes
         """A worker has so many seats in a row. A checkpoint's may have had another number."""
         sources = catalogue.data.sources
-        self._catalogue, self.quotas, self._turns = catalogue, quotas, turns
+        self._catalogue, self._turns, self._per_step = catalogue, turns, per_step
         self._is_indexed = catalogue.data.is_indexed
         is_listed_anew = len(sources) == 1 and sources[0].is_listed_anew
         self._overlaps = not (self._is_indexed or (is_listed_anew and has_epoch_tasks))
@@ -62,9 +68,11 @@ class Ledger:
         self._last_epoch = epochs - 1 if epochs and len(sources) == 1 else _NONE - 1
         self._finite = [index for index, source in enumerate(sources) if not source.is_endless]
         self._shares = np.cumsum([source.weight for source in sources])[:-1] * 2.0**64
-        self._lanes = max(1, catalogue.data.num_workers)
+        self._lanes = 0 if self._is_indexed else max(1, catalogue.data.num_workers)
         """How many shards of a source a worker reads by turns."""
-        self._shape = len(sources), self._slots, _POSITIONS + turns
+        size = partial(_size_of, per_step) if per_step else None
+        self.quotas = _core.Quotas(self._lanes or None, draws, size, has_deadline)
+        self._shape = len(sources), self.quotas.slots, _POSITIONS + turns
 
         self._set_seats([])
         self.present: Flags = np.zeros(0, bool)
@@ -94,14 +102,6 @@ class Ledger:
         """The seats that are reading past the first part of a shard, in that round."""
         self.withheld: Sequence[BatchId] = ()
         """Their cards go to no other worker in this round's deal."""
-
-    @property
-    def _slots(self) -> int:
-        """A hand has enough for the next step and the one after, which loaders read ahead."""
-        draws = self.quotas.draws
-        return (
-            2 * draws if self._is_indexed else max(self._lanes + 1, min(draws, _MOST_SHARDS_A_STEP))
-        )
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
@@ -141,7 +141,7 @@ class Ledger:
             self.hands, self.present = self.hands[:0], self.present[:0]
         self.quotas.resume(len(self.seats))
         if self.quotas.is_fixed:
-            self._shape = self._shape[0], self._slots, self._shape[2]
+            self._shape = self._shape[0], self.quotas.slots, self._shape[2]
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
@@ -325,13 +325,6 @@ class Ledger:
         self.end_epoch()
         return drawn
 
-    def time(self, seats: Integers, taken: Integers, seconds: Any) -> None:
-        """Before `count`, in a step's first turn."""
-        if self.quotas.per_step:
-            _core.time_seats(
-                self.hands, self._is_indexed, self.quotas.slowness, seats, taken, seconds
-            )
-
     def end_epoch(self) -> bool:
         """Moves on by one if the epoch has counted in full. A round may complete several."""
         has_ended = min(map(self._oldest_epoch, self._finite), default=0) > self.epoch
@@ -407,67 +400,39 @@ class Ledger:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
             if seated := [name for name in stuck if name in self._seat_of]:
                 self.pass_on(seated)
-        quotas = self.quotas
-        totals = quotas.totals(step, self.present) if quotas.per_step else ()
+
+        def take(source: int, most: int) -> Integers:
+            cards = self._take(source, most, may_list=may_list)
+            if vacated is not None:
+                cards = cards[Permutation(len(cards), self.cursors.tolist()).between(0, len(cards))]
+            return cards.ravel()
+
+        self.quotas.plan(step, self.present)
         self._fit_hands()
-        take = partial(self._take, may_list=may_list, is_shuffled=vacated is not None)
         first = self.epoch if vacated is None else vacated + len(self.seats) // 2
-        has_shapes = self._catalogue.data.sources[0].shapes and quotas.is_fixed
-        if self._is_indexed and (totals or has_shapes):
-            self._deal_evenly(take, totals, first)
-        else:
-            for source in range(self._shape[0]):
-                if empty := _core.survey_hands(self.hands, source)[1]:
-                    self._tidy(self.hands, source)
-                    cards = take(source, empty)
-                    self._fill(source, cards, first if 0 < len(cards) < empty else 0)
+        has_costs = bool(self._catalogue.data.sources[0].shapes)
+        self.quotas.deal(self.hands, self.present, step, take, first, has_costs)
         if self._shape[0] == 1:  # The sources of a mix never run out.
-            self._tidy(self.hands, 0)
+            _core.tidy_hands(self.hands, self._lanes)
             self._share_the_last(self.hands[:, 0])
-        quotas.share_out(self.hands, self._is_indexed, self.present, totals, step)
+        self.quotas.share_out(self.hands, self.present, step)
 
     def _fit_hands(self) -> None:
         """They grow with the queues, and shrink only if those have become far shorter."""
-        (sources, slots, columns), needed = self._shape, self._slots
+        (sources, slots, columns), needed = self._shape, self.quotas.slots
         if not needed <= slots <= 2 * needed:
-            for source in range(sources):
-                self._tidy(self.hands, source)
+            _core.tidy_hands(self.hands, self._lanes)
             self._give_back(self.hands[:, :, needed:])
             self._shape, kept = (sources, needed, columns), self.hands[:, :, :needed]
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.hands[:, :, :slots] = kept
 
-    def _deal_evenly(
-        self, take: Callable[..., Integers], totals: Sequence[int], first: int
-    ) -> None:
-        """Deals each of two steps by itself, so that it has the batches that it would have had."""
-        draws, slots = self.quotas.draws, self._shape[1]
-        self._tidy(self.hands, 0)
-        for ahead in range(2):
-            held = (self.hands[:, 0, :, _EPOCH] != _NONE).sum(axis=1)
-            if totals:
-                room, start = (slots - held) * self.present, 0
-                count = min(totals[ahead] - int(held @ self.present), int(room.sum()))
-            else:
-                room, start = np.maximum((ahead + 1) * draws - held, 0), ahead * draws
-                count = int(room.sum())
-            if count > 0 and len(cards := take(0, count)):
-                self.quotas.planned = held if ahead else held + room
-                deal = {"room": room, "slowness": self.quotas.slowness, "start": start}
-                deal |= {"first_seat": first, "may_grow": bool(totals)}
-                _core.deal_evenly(self.hands, cards.ravel(), deal)
-
-    def _fill(self, source: int, cards: Integers, first_seat: int) -> None:
-        hands = np.roll(self.hands, -first_seat, axis=0) if first_seat else self.hands
-        _core.fill_hands(hands, source, cards.ravel())
-        self.hands = np.roll(hands, first_seat, axis=0) if first_seat else hands
-
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {
-            "tick": step * (self.quotas.draws if self.quotas.is_fixed else _TICKS_A_STEP),
+            "tick": self.quotas.tick(step),
             "optimizer": turn,
             "playable_epoch": self._playable_epoch,
-            "lanes": None if self._is_indexed else self._lanes,
+            "lanes": self._lanes or None,
             "shares": self._shares.tolist(),
             "seats": len(self.seats),
         }
@@ -499,14 +464,11 @@ class Ledger:
         return [BatchId(card[_EPOCH], card[_UNIT], card[-1]) for card in cards]
 
     def _oldest_epoch(self, source: int) -> int:
-        oldest = min(_core.survey_hands(self.hands, source)[0], int(self.cursors[source, _EPOCH]))
+        oldest = min(_core.oldest_epoch(self.hands, source), int(self.cursors[source, _EPOCH]))
         if not len(self.pool):
             return oldest
         pooled = self.pool[self.pool[:, _UNIT] % self._shape[0] == source, _EPOCH]
         return int(pooled.min(initial=oldest))
-
-    def _tidy(self, hands: Integers, source: int) -> None:
-        _core.tidy_hands(hands, source, 0 if self._is_indexed else self._lanes)
 
     def _give_back(self, cards: Integers) -> None:
         pool = np.concatenate([self.pool, cards[cards[..., _EPOCH] != _NONE]])
@@ -527,9 +489,7 @@ class Ledger:
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards
 
-    def _take(
-        self, source: int, most: int, *, may_list: bool, is_shuffled: bool = False
-    ) -> Integers:
+    def _take(self, source: int, most: int, *, may_list: bool) -> Integers:
         """Cards that came back, and then new ones."""
         last_epoch = min(self._last_epoch, self._playable_epoch)
         taken = [self._from_pool(source, most, last_epoch)]
@@ -547,8 +507,6 @@ class Ledger:
         if epoch > self.cursors[source, _EPOCH]:
             self._close(source, int(cards[:, _EPOCH].min(initial=self._first_open(source))))
         self.cursors[source] = epoch, place
-        if is_shuffled:
-            return cards[Permutation(len(cards), self.cursors.tolist()).between(0, len(cards))]
         return cards
 
     def _cards(self, source: int, epoch: int, start: int, stop: int) -> Integers:
@@ -588,7 +546,7 @@ class Ledger:
         draws, is_playable = self.quotas.draws, hands[..., _EPOCH] <= self._playable_epoch
         if not self._is_indexed:
             most, is_short = np.ones(len(hands)), not is_playable[:, 0].all()
-        elif self.quotas.per_step:
+        elif self._per_step:
             most = np.full(len(hands), self._shape[1])
             is_short = self.cursors[0, _EPOCH] > self._playable_epoch and not self.present.all()
         else:
@@ -611,4 +569,4 @@ class Ledger:
         wanting = seats[: len(cards)], slots[: len(cards)]
         self._give_back(hands[wanting])
         hands[wanting] = cards
-        self._tidy(self.hands, 0)
+        _core.tidy_hands(self.hands, self._lanes)

@@ -25,8 +25,7 @@ import numpy as np
 
 from ringsum import _core
 from ringsum.job.data import BatchId
-from ringsum.job.ledger import seat_of
-from ringsum.job.quotas import Flags
+from ringsum.job.ledger import Flags, seat_of
 from ringsum.job.seeds import Integers, number_of
 
 _BY_SEAT = "failed", "slow"

@@ -31,7 +31,6 @@ from ringsum.job.modes import Modes, frozen
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import check_order
 from ringsum.job.pace import Deadline, Pace
-from ringsum.job.quotas import Quotas
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -83,10 +82,12 @@ class Training:
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
         self.ledger = Ledger(
             self._catalogue,
-            Quotas(recipe.micro_batches, recipe.batches_per_step, bool(recipe.step_seconds)),
+            recipe.micro_batches,
             len(recipe.turns),
             recipe.epochs,
             recipe.processes,
+            per_step=recipe.batches_per_step,
+            has_deadline=bool(recipe.step_seconds),
             has_epoch_tasks=any(task.epochs for task in recipe.tasks.values()),
         )
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
@@ -424,15 +425,14 @@ class Training:
         seats = ledger.all_seats_of(played)
         taken = notes.played("taken", np.int64)[: len(seats)]
         if not course.turn:
-            ledger.time(seats, taken, notes.played("seconds", np.float64)[: len(seats)] * taken)
+            ledger.quotas.time(ledger.hands, seats, taken, notes.played("seconds", np.float64))
         draws = notes.played("ended", bool), course.step, course.turn
         counted = ledger.count(seats, taken, *draws, notes.played("checksum", np.int64))
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
         if not course.turn and not ledger.quotas.is_fixed:
-            heard = ledger.flags_of(notes.names)
-            ledger.quotas.hear(course.step, counted[:, 0], heard)
+            ledger.quotas.hear(course.step, counted, ledger.flags_of(notes.names))
         return counted
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:

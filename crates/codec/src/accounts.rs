@@ -1,17 +1,19 @@
-//! Reads and stages a worker's two accounts, a tile at a time, and takes their checksums on the way.
+//! Reads and stages a worker's two accounts, a row at a time, and takes their checksums on the way.
 //!
-//! The residual is float32, in the order of its tensor. `recent` is bfloat16, tile after tile.
-
-use bytemuck::Zeroable;
+//! The residual is float32, in the order of its tensor. `recent` has a byte a value, tile after tile:
+//! a sign, and the next seven bits of a float16 below 2. So its sizes reach from 2^-17 to 1.875, and
+//! are rounded by about 3%.
 
 use crate::checksum::Checksum;
-use crate::dtype::Dtype::{Bfloat16, Float32};
-use crate::dtype::round_to_bfloat16;
-use crate::energy::Squares;
+use crate::dtype::Dtype::Float32;
+use crate::energy::Total;
 use crate::layout::Run;
-use crate::memory::{Row, get, read_row, set, stream_row};
+use crate::memory::{Row, read_bytes, read_row, stream_bytes, stream_row};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
-use crate::tiling::{ACROSS, Tile, Window};
+use crate::tiling::{ACROSS, Window};
+
+/// The bits of a float16's fraction that `recent` lacks.
+const DROPPED_BITS: u32 = 7;
 
 /// The bytes of both, cut to one run. An account with no bytes is all zeros.
 #[derive(Clone, Copy)]
@@ -20,118 +22,133 @@ pub struct Accounts<B> {
     pub recent: B,
 }
 
-/// One tile of both.
-#[derive(Zeroable)]
-pub struct Balances {
-    pub residual: Tile,
-    pub recent: Tile,
-}
-
-/// What a pass over one tile has found.
-pub struct Reading {
-    pub checksum: u64,
-    pub residual_energy: f64,
-    pub recent_energy: f32,
-}
-
 impl Accounts<&[u8]> {
     pub const ZEROS: Self = Self { residual: &[], recent: &[] };
 
     #[inline(always)]
-    pub fn read<V: Vector>(self, run: &Run, window: Window, to: &mut Balances) -> Reading {
+    pub fn row<V: Vector>(self, window: Window, row: usize) -> Balance<V> {
+        Balance {
+            residual: read_row(Float32, self.residual, window.row(row)),
+            recent: read_bytes(self.recent, window.packed().row(row)),
+        }
+    }
+
+    /// Takes the checksum and the energy of a tile.
+    #[inline(always)]
+    pub fn survey<V: Vector>(self, run: &Run, window: Window) -> Reading {
         V::call(inlined!(move || {
-            // One account at a time, so that the totals stay in registers.
-            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
+            let mut totals = Totals::<V>::new();
             for row in 0..window.height {
-                set(
-                    &mut to.residual,
-                    row,
-                    residual.add(read_row(Float32, self.residual, window.row(row))),
-                );
+                totals.add(self.row(window, row));
             }
-            for row in 0..if run.is_always_plain { 0 } else { window.height } {
-                let values = read_row(Bfloat16, self.recent, window.packed().row(row));
-                set(&mut to.recent, row, recent.add(values));
-            }
-            finish([residual, recent], run, window, to)
+            totals.finish(run, window, self.residual)
         }))
     }
 }
 
 impl Accounts<&mut [u8]> {
-    /// Makes both zero, whose checksum is zero too.
-    #[inline(always)]
-    pub fn clear<V: Vector>(&mut self, window: Window) {
-        let zeros = [V::splat(0.0); ACROSS];
-        for row in 0..window.height {
-            stream_row(Float32, self.residual, window.row(row), zeros);
-            stream_row(Bfloat16, self.recent, window.packed().row(row), zeros);
-        }
+    pub fn reborrow(&mut self) -> Accounts<&mut [u8]> {
+        Accounts { residual: self.residual, recent: self.recent }
     }
 
-    /// Rounds `from.recent` on the way.
     #[inline(always)]
-    pub fn write<V: Vector>(&mut self, run: &Run, window: Window, from: &Balances) -> Reading {
-        V::call(inlined!(move || {
-            let (mut residual, mut recent) = (Totals::<V>::new(), Totals::<V>::new());
-            for row in 0..window.height {
-                let values = residual.add(get(&from.residual, row));
-                stream_row(Float32, self.residual, window.row(row), values);
-            }
-            for row in 0..if run.is_always_plain { 0 } else { window.height } {
-                let mut values = get(&from.recent, row);
-                unrolled!(|i| values[i] = round_to_bfloat16::<V>(values[i]));
-                stream_row(Bfloat16, self.recent, window.packed().row(row), recent.add(values));
-            }
-            finish([residual, recent], run, window, from)
-        }))
+    pub fn write<V: Vector>(&mut self, window: Window, row: usize, balance: Balance<V>) {
+        stream_row(Float32, self.residual, window.row(row), balance.residual);
+        stream_bytes(self.recent, window.packed().row(row), balance.recent);
     }
 }
 
-/// Of one account.
-struct Totals<V>(Checksum<V>, Squares<V>);
+/// One row of both accounts.
+#[derive(Clone, Copy)]
+pub struct Balance<V> {
+    pub residual: Row<V>,
+    recent: V,
+}
+
+impl<V: Vector> Balance<V> {
+    /// Its checksum is zero too.
+    #[inline(always)]
+    pub fn zero() -> Self {
+        Self { residual: [V::splat(0.0); ACROSS], recent: V::splat(0.0) }
+    }
+
+    /// Rounds `recent`.
+    #[inline(always)]
+    pub fn new(residual: Row<V>, [a, b, c, d]: Row<V>) -> Self {
+        let narrow = inlined!(|halves: V| {
+            let size = halves
+                .and(V::splat_short(0x7fff))
+                .short_add(V::splat_short(1 << (DROPPED_BITS - 1)));
+            let size = size.short_shift_right(DROPPED_BITS).short_min(V::splat_short(0x7f));
+            size.or(halves.short_shift_right(8).and(V::splat_short(0x80)))
+        });
+        Self { residual, recent: narrow(a.pack_float16(b)).pack_bytes(narrow(c.pack_float16(d))) }
+    }
+
+    #[inline(always)]
+    pub fn recent(self) -> Row<V> {
+        let (bytes, mut values): ([_; 2], _) =
+            (bytemuck::cast(self.recent.to_words()), self.residual);
+        unrolled!(|i in 0, 1| {
+            // The sign has spread to the exponent's top bit too.
+            let shifted = V::from_signed_bytes(&bytes[i]).short_shift_left(DROPPED_BITS);
+            let [low, high] = bytemuck::cast(shifted.and(V::splat_short(!0x4000)).to_words());
+            [values[2 * i], values[2 * i + 1]] = [V::from_float16(&low), V::from_float16(&high)];
+        });
+        values
+    }
+}
+
+/// What a pass over one tile has found.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub checksum: u64,
+    pub residual_energy: f64,
+}
+
+/// Of the rows of a tile so far.
+pub struct Totals<V> {
+    residual: Checksum<V, ACROSS>,
+    recent: Checksum<V, 1>,
+    squares: Total<V>,
+}
 
 impl<V: Vector> Totals<V> {
     #[inline(always)]
-    fn new() -> Self {
-        Self(Checksum::new(), Squares::new())
+    pub fn new() -> Self {
+        Self { residual: Checksum::new(), recent: Checksum::new(), squares: Total::new() }
     }
 
-    /// Returns the row.
     #[inline(always)]
-    fn add(&mut self, row: Row<V>) -> Row<V> {
-        self.0.add(row);
-        self.1.add(row);
-        row
+    pub fn add(&mut self, Balance { residual, recent }: Balance<V>) {
+        self.residual.add(residual);
+        self.recent.add([recent]);
+        self.squares.add(residual);
     }
-}
 
-#[inline(always)]
-fn finish<V: Vector>(
-    [residual, recent]: [Totals<V>; 2],
-    run: &Run,
-    window: Window,
-    balances: &Balances,
-) -> Reading {
-    let number = 2 * run.place_of(&window);
-    Reading {
-        checksum: residual.0.finish(number).wrapping_add(recent.0.finish(number + 1)),
-        residual_energy: residual.1.energy_of(&balances.residual[..ACROSS * window.height]),
-        recent_energy: recent.1.total(),
+    /// The rows must lie in the run's `residual` too.
+    #[inline(always)]
+    pub fn finish(self, run: &Run, window: Window, residual: &[u8]) -> Reading {
+        let number = 2 * run.place_of(&window);
+        let row = inlined!(move |row| read_row(Float32, residual, window.row(row)));
+        Reading {
+            checksum: self.residual.finish(number).wrapping_add(self.recent.finish(number + 1)),
+            residual_energy: self.squares.energy_of(window.height, row),
+        }
     }
 }
 
 /// The checksum of one run's accounts.
-pub struct ChecksumOf<'a>(pub &'a Run, pub Accounts<&'a [u8]>, pub &'a mut Balances);
+pub struct ChecksumOf<'a>(pub &'a Run, pub Accounts<&'a [u8]>);
 
 impl Kernel for ChecksumOf<'_> {
     type Output = u64;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> u64 {
-        let (Self(run, accounts, balances), mut sum) = (self, 0_u64);
+        let (Self(run, accounts), mut sum) = (self, 0_u64);
         for window in run.windows() {
-            sum = sum.wrapping_add(accounts.read::<V>(run, window, balances).checksum);
+            sum = sum.wrapping_add(accounts.survey::<V>(run, window).checksum);
         }
         sum
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Line};
+use crate::simd::{LANES, Line, Vector, inlined};
 
 /// The most rows and the most columns of a tile.
 pub const SIDE: usize = 64;
@@ -32,7 +32,7 @@ pub type Tile = [Line; SIDE * ACROSS];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tiling {
-    /// The length of a row. Only if that is at most [`SIDE`] may the last row be shorter.
+    /// The length of a row. The last may be shorter.
     pub columns: usize,
     /// The rows of each block but the last.
     pub rows: usize,
@@ -58,8 +58,15 @@ impl Tiling {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
-        let columns = if columns < SIDE / 2 { SIDE / columns * columns } else { columns };
-        let height = shape.iter().product::<usize>() / columns;
+        // Enough of them to fill whole tiles are faster, but need a long tensor.
+        let (len, whole) =
+            (shape.iter().product::<usize>(), SIDE * (columns >> columns.trailing_zeros()));
+        let columns = match columns < SIDE / 2 {
+            true if len >= SIDE * whole => whole,
+            true => SIDE / columns * columns,
+            false => columns,
+        };
+        let height = len / columns;
         if height < LEAST_ROWS {
             return Self::VECTOR;
         }
@@ -110,6 +117,21 @@ impl Window {
         (self.height - 1) * self.width + self.last_width
     }
 
+    /// For a tile of 64 x 64 values: the same, with those numbers as constants.
+    #[inline(always)]
+    pub fn whole(self) -> Self {
+        Self { height: SIDE, width: SIDE, last_width: SIDE, ..self }
+    }
+
+    /// Runs a `pass`, which must be [`inlined!`], in a call of its own. A whole tile has its own copy.
+    #[inline(always)]
+    pub fn run<V: Vector, T>(self, mut pass: impl FnMut(Self) -> T) -> T {
+        match self.len() == SIDE * SIDE {
+            true => V::call(inlined!(move || pass(self.whole()))),
+            false => V::call(inlined!(move || pass(self))),
+        }
+    }
+
     /// Where it lies if tiles are stored one after another.
     #[inline(always)]
     pub fn packed(self) -> Self {
@@ -135,24 +157,29 @@ impl Iterator for Windows {
         if len == 0 {
             return None;
         }
-        let height = len.div_ceil(tiling.columns);
-        let width = (tiling.columns.min(len) - column).min(SIDE);
-        let last_width = width.min(len - (height - 1) * tiling.columns);
+        let (whole_rows, rest) = (len / tiling.columns, len % tiling.columns);
+        let (columns, short) = (tiling.columns.min(len), rest.saturating_sub(column).min(SIDE));
+        let width = (columns - column).min(SIDE);
+        let (height, last_width) =
+            if short > 0 { (whole_rows + 1, short) } else { (whole_rows, width) };
         self.column += SIDE;
-        if self.column >= tiling.columns {
+        if self.column >= columns {
             (self.block_start, self.column) = (block_start + len, 0);
         }
-        let (start, packed_start) = (block_start + column, block_start + column * height);
+        let start = block_start + column;
+        let packed_start = block_start + column * whole_rows + column.min(rest);
         Some(Window { start, stride: tiling.columns, height, width, last_width, packed_start })
     }
 }
 
 #[test]
 fn tiles_cover_every_value_once_in_place_and_packed() {
-    let shapes: [&[usize]; 10] = [
+    let shapes: [&[usize]; 12] = [
         &[],
         &[5000],
         &[1000, 9],
+        &[4110, 9],
+        &[5000, 9],
         &[130, 33],
         &[65, 65],
         &[23, 300],

@@ -1,9 +1,10 @@
-//! Looks at a job without joining it. No member keeps it in mind, and it writes nothing to the
-//! store.
+//! Looks at a job without joining it. No member keeps it in mind, and a look writes nothing to
+//! the store.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Launch, Member, Peer, ResidualVersion, Stored, View};
@@ -12,6 +13,7 @@ use ringsum_store::StoreError;
 use tokio::time::timeout;
 
 use crate::desk::{Answer, Order};
+use crate::gone::Word;
 use crate::net::{DialError, Identity, OBSERVER, Patience};
 use crate::ordering::Ordering;
 use crate::registry::Registry;
@@ -79,6 +81,16 @@ impl Observer {
         Ordering::new(&self.registry, &self.rpc, order).answer(patience).await
     }
 
+    /// Says that these workers, and all on these hosts, are dead. Waits up to `limit` for the next ring.
+    pub async fn say_gone(
+        &self,
+        workers: &[String],
+        hosts: &[String],
+        limit: Duration,
+    ) -> Result<Answer, StoreError> {
+        Word { registry: &self.registry, rpc: &self.rpc, workers, hosts }.give(limit).await
+    }
+
     /// The last run's generation and size, and the workers whose loss has ended it.
     pub async fn last_loss(&self) -> Result<Option<(u64, usize, Vec<String>)>, StoreError> {
         let (view, note) = (self.registry.peek_view().await?, self.registry.note().await?);
@@ -131,20 +143,22 @@ impl Observer {
         Ok(flows)
     }
 
-    /// Joiners report to the first member. The last is about the last to get the first model.
+    /// Joiners report to the first member, or to a sponsor. The last member is about the last to get
+    /// the first model.
     async fn transfers(&self, view: &View) -> Vec<TransferStatus> {
-        let ask = async |member: Option<&Member>| match timeout(
+        let ask = async |member| match timeout(
             TRANSFERS_TIMEOUT,
-            self.rpc.call(&member?.worker, &Request::Transfers),
+            self.rpc.call(member, &Request::Transfers),
         )
         .await
         {
-            Ok(Ok(Response::Transfers(transfers))) => Some(transfers),
-            _ => None,
+            Ok(Ok(Response::Transfers(transfers))) => transfers,
+            _ => Vec::new(),
         };
         let last = view.members.last().filter(|_| view.ring.number == 1 && view.members.len() > 1);
-        let (joiners, founder) = tokio::join!(ask(view.members.first()), ask(last));
-        let mut transfers = Vec::from_iter(joiners.into_iter().chain(founder).flatten());
+        let ends = view.members.first().into_iter().chain(last).map(|member| &member.worker);
+        let answers = join_all(ends.chain(view.sponsors()).map(ask)).await;
+        let mut transfers = Vec::from_iter(answers.into_iter().flatten());
         transfers.sort_by(|a, b| a.worker.cmp(&b.worker));
         transfers.dedup_by(|a, b| a.worker == b.worker);
         transfers

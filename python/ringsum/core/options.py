@@ -35,7 +35,7 @@ class Network(TypedDict, total=False):
     host: str | None
     """This machine, as the status and the report name it. By default its host name."""
     rack: str | None
-    """Workers of one rack keep most of their traffic inside it."""
+    """A name, or a path such as `hall/rack`. Most traffic stays inside each place that it names."""
     listen: str | None
     """`host` or `host:port`. By default the address that routes to the coordinator."""
     advertise: str | None
@@ -74,7 +74,7 @@ class Recovery(TypedDict, total=False):
     rejoin: bool | None
     """This worker may enter a job that it has finished."""
     min_workers: int | None
-    """Fewer than this refuse to go on. By default a majority of `workers`."""
+    """Fewer than this refuse to go on. By default a majority of the job's size as it changes."""
     state_dir: str | os.PathLike[str] | None
     """Where the residual outlives this process. By default shared memory."""
     record: str | os.PathLike[str] | Literal[False] | None

@@ -5,8 +5,8 @@ import math
 import os
 import signal
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, cast
 
@@ -38,6 +38,8 @@ _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
+_FEWEST_THAT_HALVE = 8
+"""A smaller ring halves by a restart or two, which is no sign of worse to come."""
 _SECONDS_IDLE = 0.005
 _SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_STAY = 7.5
@@ -131,7 +133,7 @@ class Rounds:
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
-            joining = sizes, quorum_timeout, {**options, **own}
+            joining = sizes, quorum_timeout, {**options, **own, "when_stuck": self._survive}
             self._exchange = exchange = (
                 cast(Exchange, replica.connect(recipe, *joining))
                 if replica
@@ -200,6 +202,9 @@ class Rounds:
         self._report_log(note)
         self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
+        is_time_to_save = time.monotonic() - self._save_began > self._recipe.save_every.seconds
+        if is_time_to_save and not self._is_held:
+            note.flags |= Flag.SAVE  # Clocks differ, so the first that is due asks for all.
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
             note.details.pop(key, None)  # The signal may have killed a process that was reading.
@@ -266,6 +271,8 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
+                course.largest_crew = 0
+                self._save_began = time.monotonic()
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -274,8 +281,9 @@ class Rounds:
             raise
         finally:
             self.is_applying = False
-        if is_due(self._recipe.save_every, step, course.step) and not course.is_pausing:
+        if is_due(self._recipe.save_every.steps, step, course.step) and not course.is_pausing:
             self._checkpoints.want()
+        self._save_if_halved(len(crew))
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
@@ -305,6 +313,20 @@ class Rounds:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             self._checkpoints.begin(course.step, info, wait=bool(course.agenda))
 
+    def _survive(self, ring: Ring) -> None:
+        """Of a replica, only the first process is here, so it needs to have the whole state."""
+
+        @contextmanager
+        def saving() -> Iterator[dict[str, Any]]:
+            if (ring.survivors() or [""])[0] == ring.name:  # The save lacks its share till then.
+                self._machine.log.write_what_is_owed()
+            with self._machine.saving_aside(ring.state_dict()) as info:
+                yield info | {"workers": self._watchdog.workers}
+
+        if not (self._replica and self._replica.is_sharded):
+            with suppress(Error):  # A step has committed after all, or a copy is half made.
+                self._checkpoints.save_as_a_survivor(self._course.step, saving, ring.survivors)
+
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
         if self._copies > _MOST_COPIES:
@@ -312,6 +334,15 @@ class Rounds:
             raise JobError(f"{name} leaves the job, as its state keeps going wrong: {why}")
         exchange.abandon()
         exchange.ring.take_copy()
+
+    def _save_if_halved(self, crew: int) -> None:
+        """Whatever has taken half the workers may take the rest, and the state with them."""
+        course = self._course
+        course.largest_crew = max(course.largest_crew, crew)
+        if course.largest_crew >= max(2 * crew, _FEWEST_THAT_HALVE):
+            course.largest_crew = crew
+            if not (course.is_pausing or self._machine.is_done):
+                self._checkpoints.want()
 
     def _follow_requests(self, exchange: Exchange, notes: Notes, names: frozenset[str]) -> None:
         course, ring = self._course, exchange.ring
@@ -327,8 +358,8 @@ class Rounds:
         may_leave = ring.name in course.signalled and ring.name in notes.having(Flag.LEAVING)
         silent = [name for name in course.signalled if name in names and name not in notes.names]
         course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
-        signalled, crew = len(course.signalled), len(names)
-        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
+        signalled, crew, fewest = len(course.signalled), len(names), ring.fewest_workers
+        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < fewest)
         if notes.having(Flag.PAUSE):
             report_asked()
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):

@@ -12,7 +12,7 @@ fn result_len(shape: &[usize]) -> usize {
 #[test]
 fn short_tensors_and_tails_cost_few_bytes() {
     let lens = [0, 1, 8, 9, 64, 128, 256, 257, 4096, 4097].map(|values| result_len(&[values]));
-    assert_eq!(lens, [0, 4, 32, 7, 19, 37, 70, 74, 1052, 1059]);
+    assert_eq!(lens, [0, 4, 32, 11, 19, 37, 70, 78, 1052, 1063]);
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
 #[test]
 fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
     let tensors = [None, Some(3)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
-    for (bits, lens) in [(2, [38, 102]), (1, [38, 102]), (32, [1024, 102])] {
+    for (bits, lens) in [(2, [70, 102]), (1, [38, 102]), (32, [1024, 102])] {
         let codec = Codec::new(tensors.to_vec(), tuned(bits, &[]), 0);
         assert_eq!([0, 1].map(|t| codec.layout().partial_sum_len(t..t + 1, -1)), lens);
     }

@@ -32,15 +32,16 @@ fn narrow_first_hops_make_it_16x_and_stay_balanced() {
         for racks in [vec![members], uneven_racks(members)] {
             let cost = Step::new(&racks, Auto, 2, VALUES).with_narrow_first_hops(true).cost();
             println!("{members} members in {} racks: {cost:.3?}", racks.len());
-            assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.8);
+            assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.48);
         }
     }
 }
 
 #[test]
 fn equal_racks_are_loaded_equally() {
-    for schedule in [Flat, Nested, Direct] {
-        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.005);
+    // The budget may give only some racks their last bit.
+    for (schedule, imbalance) in [(Flat, 1.005), (Nested, 1.012), (Direct, 1.008)] {
+        assert!(cost(&[16; 16], schedule, VALUES).imbalance < imbalance);
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::calls::{Hedge, Outbox};
+use super::calls::{Hedge, Outbox, crowding};
 use super::messages::{Action, CallError, CallId, Query, Reply};
 use super::refusals::Refusals;
 use crate::rendezvous::REFUSED_FOR;
@@ -34,6 +34,8 @@ enum Stage {
 
 pub struct Tracker {
     stage: Stage,
+    /// We fetch no rounds, and follow only the views.
+    pub is_unhurried: bool,
     /// The member that answered last.
     pub contact: Option<Peer>,
     /// Whom we poll in this view, after so many misses.
@@ -58,6 +60,7 @@ impl Tracker {
         let (refusals, is_left_out, later_refusals) = Default::default();
         Self {
             stage,
+            is_unhurried: false,
             contact,
             contacts,
             search,
@@ -120,15 +123,15 @@ impl Tracker {
                 false
             }
             &mut Stage::Seeking { alone } if self.search.is_none() => {
-                self.rest(outbox);
+                self.rest(POLL_EVERY, outbox);
                 alone
             }
             _ => false,
         }
     }
 
-    fn rest(&mut self, outbox: &mut Outbox) {
-        let until = outbox.now + POLL_EVERY;
+    fn rest(&mut self, pause: Duration, outbox: &mut Outbox) {
+        let until = outbox.now + pause;
         outbox.is_time(until);
         self.stage = Stage::Resting { until };
     }
@@ -164,12 +167,13 @@ impl Tracker {
         if state.ring != view.ring {
             return false;
         }
-        if state.stalled && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY {
+        let crowding = crowding(view.members.len());
+        if state.stalled && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY * crowding {
             self.contact = None;
             self.look_up(false, outbox);
         } else {
             self.contact = Some(member);
-            self.rest(outbox);
+            self.rest(POLL_EVERY * if self.is_unhurried { crowding } else { 1 }, outbox);
         }
         true
     }
@@ -178,9 +182,7 @@ impl Tracker {
 /// The other members, in an order that is the same for all workers of a rack, or of a machine if
 /// racks do not set it apart. They thus poll the same member, which tells them of one another.
 fn contacts(view: &View, me: &Peer, misses: u64) -> Arc<[Peer]> {
-    let leaves_rack = view.members.iter().any(|member| member.worker.rack != me.rack);
-    let site = if leaves_rack { me.rack.clone() } else { me.address.ip().to_string() };
-    let site = xxh3_64_with_seed(site.as_bytes(), misses);
+    let site = view.site_of(me).wrapping_add(misses);
     let members = view.members.iter().map(|member| &member.worker);
     let mut others = Vec::from_iter(members.filter(|&peer| peer != me));
     others.sort_by_cached_key(|peer| xxh3_64_with_seed(peer.name.as_bytes(), site));

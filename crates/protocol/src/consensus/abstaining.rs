@@ -1,10 +1,9 @@
 //! A member's part in skipping: it joins the ring's attendance to its own participation.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::{Consensus, Phase};
-use crate::commit_tree::{self, Summary};
+use crate::commit_tree::Summary;
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::roll::Roll;
@@ -21,6 +20,17 @@ const SLACK: Duration = Duration::from_secs(1);
 /// Release 0.1.0 promised that a smaller ring waits by default, so its scripts may be unable to
 /// catch up. They still get that.
 const FEWEST_THAT_NEED_NO_CONSENT: usize = 34;
+/// A newcomer must fetch the last round before it can compute, and so is late by about a sixth of
+/// a round. The others gain by that wait only if newcomers are over one in this many.
+const MEMBERS_A_NEWCOMER: usize = 7;
+
+/// How a large ring treats those that its view has admitted, in its first round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Welcome {
+    /// They relay, and so begin the next round together with everyone.
+    SitOut,
+    Await,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Skipping {
@@ -31,6 +41,7 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
+    welcome: Option<Welcome>,
     /// A gradient has waited in this round for longer than our caller's loader takes to start.
     is_long_awaited: bool,
     /// Our caller has asked for the rounds that it missed, and so can get back in step.
@@ -218,9 +229,11 @@ impl Consensus {
             }
             let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
             let may_be_empty = self.may_be_empty();
+            let welcome = self.skipping.welcome;
             let is_cheap = || {
                 waiting.setting != StragglerWait::Auto
-                    || waiting.stakes.patience(1) <= waiting.stakes.noise()
+                    || (waiting.stakes.patience(1) <= waiting.stakes.noise()
+                        && welcome != Some(Welcome::Await))
             };
             let Skipping { participation, attendance, .. } = &mut self.skipping;
             if attempt.is_some() {
@@ -230,7 +243,7 @@ impl Consensus {
             if !attendance.announce(waiting, now) {
                 break;
             }
-            self.send_cutoff(commit_tree::children(rank, self.view.members.len()));
+            self.send_cutoff(self.tree.children(rank).to_vec());
         }
         if self.skipping.attendance.report(now) {
             self.send_count();
@@ -285,18 +298,18 @@ impl Consensus {
         }
         self.open_attendance(generation);
         self.send_count();
-        self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
+        self.send_cutoff(self.tree.children(self.rank).to_vec());
     }
 
     fn send_count(&mut self) {
         let attendance = &self.skipping.attendance;
         let (generation, count) = (attendance.generation, attendance.reported.clone());
-        if let Some(parent) = commit_tree::parent(self.rank) {
+        if let Some(parent) = self.tree.parent(self.rank) {
             self.send(parent, Body::Count { generation, count });
         }
     }
 
-    fn send_cutoff(&mut self, children: Range<usize>) {
+    fn send_cutoff(&mut self, children: impl IntoIterator<Item = usize>) {
         for child in children {
             let Attendance { generation, cutoff, .. } = &self.skipping.attendance;
             self.send(child, Body::Cutoff { generation: *generation, cutoff: cutoff.clone() });
@@ -308,9 +321,9 @@ impl Consensus {
         if !(self.may_skip() || self.generation().restarts > 0) || self.is_stopped() {
             return;
         }
-        if commit_tree::parent(self.rank) == Some(sender) {
+        if self.tree.parent(self.rank) == Some(sender) {
             self.send_count();
-        } else if commit_tree::parent(sender) == Some(self.rank) {
+        } else if self.tree.parent(sender) == Some(self.rank) {
             self.send_cutoff(sender..sender + 1);
         }
     }
@@ -336,7 +349,7 @@ impl Consensus {
         count: &Count,
         now: Duration,
     ) {
-        let is_child = commit_tree::parent(sender) == Some(self.rank);
+        let is_child = self.tree.parent(sender) == Some(self.rank);
         if is_child
             && count.abstained.fits(self.view.members.len())
             && self.join_generation(generation)
@@ -405,13 +418,36 @@ impl Consensus {
 
     pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
         self.open_attendance(Generation { round: self.view.start.round, restarts: 0 });
-        let skipping = &mut self.skipping;
+        let (welcome, is_new) = (self.welcome(), self.view.is_new(self.rank, self.view.start));
+        let (skipping, sits_out) = (&mut self.skipping, welcome == Some(Welcome::SitOut));
         skipping.participation.enter_view(was_outside, now);
-        (skipping.early, skipping.some_may_rest) = (None, false);
+        if sits_out && was_outside && is_new && skipping.catches_up {
+            skipping.participation.rest_from(self.view.start.round);
+        }
+        (skipping.early, skipping.some_may_rest, skipping.welcome) = (None, sits_out, welcome);
+    }
+
+    /// The same on every member, since it follows from the view.
+    fn welcome(&self) -> Option<Welcome> {
+        let (view, members) = (&self.view, self.view.members.len());
+        if self.timing.straggler_wait != StragglerWait::Auto || self.needs_consent() {
+            return None;
+        }
+        match (0..members).filter(|&rank| view.is_new(rank, view.start)).count() {
+            0 => None,
+            few if few <= self.most_skipped().min(members / MEMBERS_A_NEWCOMER) => {
+                Some(Welcome::SitOut)
+            }
+            _ => Some(Welcome::Await),
+        }
+    }
+
+    pub(crate) fn hear_period(&mut self, period: Duration) {
+        self.skipping.pace.hear(period);
     }
 
     fn open_attendance(&mut self, generation: Generation) {
         self.skipping.attendance =
-            Attendance::new(generation, self.rank, self.view.members.len(), self.most_skipped());
+            Attendance::new(generation, self.rank, &self.tree, self.most_skipped());
     }
 }

@@ -1,5 +1,6 @@
 //! The side of a worker that needs a state: it searches, downloads, and starts over if it must.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,14 +14,14 @@ use crate::view::{Peer, View};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(5);
-/// The members of a stuck ring each hear of our progress at least once in this many reports.
-const REPORTS_TO_REACH_ALL: usize = 20;
 /// Every so many failures, a whole copy is tried. From then on, bytes are no longer progress.
 const FAILURES_IN_A_CYCLE: u32 = 4;
 const NO_WITNESS: &str =
     "no second member has confirmed the state, which each does only inside a call to ringsum";
 
 pub struct Joiner {
+    /// Our own state is read in place, and so the members' must be.
+    is_in_place: bool,
     /// Until the first model has spread, or we have turned to a later snapshot.
     pub broadcast: Option<Broadcast>,
     /// The first view, if we were in it and have had no model since.
@@ -44,14 +45,14 @@ pub struct Joiner {
 struct Reports {
     next: Duration,
     next_log: Duration,
-    /// How many members of a ring that is stuck have been told so far.
-    told: usize,
-    is_ring_stuck: bool,
+    /// The ranks of the members that our sponsor wants told.
+    tell: Range<usize>,
 }
 
 impl Joiner {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(is_in_place: bool, now: Duration) -> Self {
         Self {
+            is_in_place,
             broadcast: None,
             founders: None,
             search: None,
@@ -69,7 +70,7 @@ impl Joiner {
 
     pub fn founder(first: Arc<View>, rank: usize, patience: Duration, now: Duration) -> Self {
         let broadcast = Some(Broadcast::new(first.clone(), rank));
-        Self { broadcast, founders: Some(first), patience, ..Self::new(now) }
+        Self { broadcast, founders: Some(first), patience, ..Self::new(false, now) }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -89,7 +90,8 @@ impl Joiner {
 
     /// Not once we must ask a member whose caller has left `join`: only its next step can serve us.
     pub fn is_founding(&self) -> bool {
-        self.broadcast.is_some() && !self.search.as_ref().is_some_and(|search| search.is_away)
+        self.broadcast.is_some()
+            && self.search.as_ref().is_none_or(|search| search.away_since.is_none())
     }
 
     /// The first model, if we hold all of it.
@@ -137,7 +139,7 @@ impl Joiner {
             return self.search = None;
         }
         let search = self.search.get_or_insert_with(|| {
-            Search::new(self.founders.clone(), self.doubts.clone(), context)
+            Search::new(self.founders.clone(), self.doubts.clone(), self.is_in_place, context)
         });
         search.tick(self.wish, context, outbox);
         if std::mem::take(&mut search.is_hopeless) {
@@ -190,17 +192,15 @@ impl Joiner {
             reports.next_log = *now + LOG_EVERY;
             outbox.notify(Notice::Progress { progress });
         }
-        let Some(sponsor) = download.sponsor().filter(|_| *now >= reports.next) else { return };
-        reports.next = *now + REPORT_EVERY;
-        outbox.ask(sponsor, Request::Progress { id, progress });
-        // They are waiting for us, and their timeouts should know that it is not in vain.
-        if reports.is_ring_stuck {
-            for _ in 0..view.members.len().div_ceil(REPORTS_TO_REACH_ALL) {
-                reports.told += 1;
-                let member = &view.members[reports.told % view.members.len()].worker;
-                if member != *me && member != sponsor {
-                    outbox.ask(member, Request::Progress { id, progress });
-                }
+        let Some(sponsor) = download.sponsor() else { return };
+        if *now >= reports.next {
+            reports.next = *now + REPORT_EVERY;
+            outbox.ask(sponsor, Request::Progress { id, progress });
+        }
+        for rank in std::mem::take(&mut reports.tell).take(view.members.len()) {
+            let member = &view.members[rank % view.members.len()].worker;
+            if member != *me && member != sponsor {
+                outbox.ask(member, Request::Progress { id, progress });
             }
         }
     }
@@ -245,10 +245,10 @@ impl Joiner {
                 }
             }
             (Request::Progress { .. }, _) => {
-                if let Ok(Response::Noted { is_stuck }) = answer
+                if let Ok(Response::Noted { tell }) = answer
                     && self.download.as_ref().and_then(Download::sponsor) == Some(from)
                 {
-                    self.reports.is_ring_stuck = is_stuck;
+                    self.reports.tell = tell;
                 }
             }
             (Request::FirstManifest, Some(broadcast)) => {

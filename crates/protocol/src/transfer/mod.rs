@@ -5,14 +5,15 @@
 //! - `broadcast`: at the start of a job, rank 0's state spreads to all whose own differs.
 //! - `donor`: for a later joiner, every member copies one slice of its state at an agreed round.
 //! - `snapshot`: what a member keeps of it. `witnesses`: which bytes the members agree on.
-//! - `search`, `download`, `sources`: finding a snapshot, and fetching its chunks.
+//! - `sponsors`, `search`: finding a snapshot. `download`, `sources`, `window`: fetching its chunks.
 //! - `joiner`: joins those three and the broadcast, for a worker that needs a state.
 //! - `layout`: chunks, slices and trees. `message`: what goes over the wire.
 //! - [`Transfer`] is one worker's side of all this.
 //!
 //! Only the caller's thread may touch the model, and only inside a call to ringsum. So the driver
 //! carries out [`Output`]s on any thread, but asks for [`Task`]s on that one. It calls
-//! [`Transfer::tick`] after each event, and every [`TICK`] unless [`Transfer::is_idle`].
+//! [`Transfer::tick`] after each event, every [`TICK`] while [`Transfer::is_busy`], and a few times
+//! a second unless [`Transfer::is_idle`].
 
 mod broadcast;
 mod donor;
@@ -23,6 +24,8 @@ mod message;
 mod search;
 mod snapshot;
 mod sources;
+mod sponsors;
+mod window;
 mod witnesses;
 
 use std::collections::VecDeque;
@@ -38,6 +41,7 @@ pub use self::message::{
     Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Request, Response, Unreachable,
     Wish,
 };
+use self::sponsors::Word;
 use crate::view::{Peer, Position, View};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -234,6 +238,7 @@ impl Outbox {
 #[derive(Default)]
 pub struct Transfer {
     donor: Donor,
+    word: Word,
     joiner: Option<Joiner>,
     call: Option<Call>,
     waiting: Vec<Waiting>,
@@ -244,6 +249,7 @@ pub struct Transfer {
     task_limit: Option<Duration>,
     is_half_loaded: bool,
     has_copy: bool,
+    is_in_place: bool,
     progressed: Option<Duration>,
     outbox: Outbox,
 }
@@ -274,6 +280,16 @@ impl Transfer {
     pub fn is_idle(&self) -> bool {
         let has_mail = !self.waiting.is_empty() || !self.outbox.outputs.is_empty();
         self.joiner.is_none() && !has_mail && self.donor.is_idle()
+    }
+
+    /// Whether we fetch, or keep a request waiting. A member that only holds a slice does neither.
+    pub fn is_busy(&self) -> bool {
+        self.joiner.is_some() || !self.waiting.is_empty()
+    }
+
+    /// The state is read in place, so any member can sponsor a joiner at little cost.
+    pub fn note_state_is_in_place(&mut self) {
+        self.is_in_place = true;
     }
 
     /// Whether a copy is under way to this worker, or from a caller that is there to make it. One
@@ -360,7 +376,7 @@ impl Transfer {
     pub fn tick(&mut self, context: &Context) {
         let now = context.now;
         if context.wanted.is_some() && self.joiner.is_none() {
-            self.joiner = Some(Joiner::new(now));
+            self.joiner = Some(Joiner::new(self.is_in_place, now));
         }
         if let Some(joiner) = &mut self.joiner {
             let is_present = self.call.as_ref().is_some_and(|call| call.is_recent(now));
@@ -444,10 +460,10 @@ impl Transfer {
                 return self.donor.digests(round, is_census, call_or_poll, context);
             }
             Request::Progress { id, progress } => {
-                if self.donor.note_progress(from, id, progress, context.now) {
-                    self.progressed = Some(context.now);
-                }
-                Response::Noted { is_stuck }
+                let has_moved = self.donor.note_progress(from, id, progress, context.now);
+                self.progressed = self.progressed.max(has_moved.then_some(context.now));
+                let tell = if has_moved && is_stuck { self.word.next(context) } else { 0..0 };
+                Response::Noted { tell }
             }
             Request::Release { id } => {
                 self.donor.release_snapshot(from, id);
@@ -609,12 +625,12 @@ mod tests {
     use super::*;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
-    use crate::view::Quorum;
+    use crate::quorum::Quorum;
 
     /// A member at round 20, whose caller was last in a call `behind` rounds earlier.
     fn response(request: Request, behind: u64, is_blocked: bool) -> Response {
         let [me, joiner] = [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker);
-        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let quorum = Quorum::at_least(1, 1);
         let view = Arc::new(bootstrap(&[me.clone().into()], quorum, 0));
         let at = |round| Position { round, step: round, ..Position::default() };
         let mut context = Context {

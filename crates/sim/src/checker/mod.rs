@@ -4,6 +4,7 @@
 mod ledger;
 mod lineage;
 mod losses;
+mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -17,6 +18,7 @@ use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
 use lineage::Lineage;
 use losses::Losses;
+use quorum::Words;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -61,6 +63,7 @@ pub struct Checker {
     pub has_owed_sums: bool,
     pub lineage: Lineage,
     pub losses: Losses,
+    pub words: Words,
 }
 
 impl Checker {
@@ -133,6 +136,13 @@ impl Checker {
 
     pub fn leaves(&mut self, worker: Name) {
         self.leavers.insert(worker);
+    }
+
+    /// Whether some of the newest ring mean to go on, and are too few for that.
+    pub fn needs_its_leavers(&self) -> bool {
+        let view = self.newest_view();
+        let names = view.members.iter().map(|member| Name::parse(&member.worker.name));
+        (1..view.quorum.floor()).contains(&names.filter(|it| !self.leavers.contains(it)).count())
     }
 
     pub fn withdrawn(&mut self, gradient: Gradient) {
@@ -278,6 +288,7 @@ impl Checker {
             );
         } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
+            self.words.check(self.newest_view(), view, &self.leavers);
             let since = std::mem::take(&mut self.absent_since);
             self.announced(view, |worker| {
                 since.get(&worker).is_some_and(|&at| now - at >= write_off_after)

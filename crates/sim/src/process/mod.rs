@@ -110,6 +110,7 @@ impl Process {
         if env.scenario.sickness.repeats_work {
             process.worker.set_repeats_work();
         }
+        process.worker.note_state_is_in_place();
         process.note(env, format_args!("starts"));
         process.join(env);
         env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));
@@ -267,7 +268,7 @@ impl Process {
                 self.ring = view.ring;
                 env.checker.entered(&view, env.now(), env.scenario.write_off_after);
                 env.stats.rings_beyond_workers +=
-                    u64::from(view.members.len() > view.quorum.workers);
+                    u64::from(view.members.len() > env.scenario.quorum.workers);
                 env.reached(Moment::Ring);
             }
             Output::ReadStore => self.call_store(Operation::Read, env),
@@ -324,7 +325,7 @@ impl Process {
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {
-            self.check_flush_comes(outcome.result.flushed, env);
+            self.check_flush_comes(outcome.result.flushed, record.summary.is_some(), env);
         }
         env.stats.commits_after_stopping += u64::from(record.summary.is_none());
         let has_sent = self.toy.read().has_sent.take();

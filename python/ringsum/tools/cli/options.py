@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from ringsum.core.launchers import job_name
+from ringsum.core.names import expand
 from ringsum.lab import Queue, StoreKind, parse_rate
 from ringsum.tools.watch import Observer
 
@@ -86,6 +87,10 @@ SlowLink = Annotated[
         parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
     ),
 ]
+LineRate = Annotated[
+    float | None,
+    typer.Option(parser=_rate, metavar="RATE", help="Into and out of each hall, such as 40gbit."),
+]
 StateBytes = Annotated[
     float | None,
     typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
@@ -102,3 +107,10 @@ HostQueue = Annotated[
 Mtu = Annotated[
     int, typer.Option(min=576, max=65535, help="The largest packet.", rich_help_panel=_NETWORK)
 ]
+
+
+def host_names(names: str, option: str) -> list[str]:
+    try:
+        return [*expand(names)]
+    except ValueError as error:
+        raise typer.BadParameter(f"{option} {error}. Write them as in a,n[1-8]") from None

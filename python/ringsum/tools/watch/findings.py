@@ -5,6 +5,7 @@ import re
 import statistics
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from itertools import takewhile
 
 from ringsum.core.names import by_number, some_of
@@ -35,6 +36,7 @@ _Flow = tuple[Member, Member]
 _MEND_LINK = "Check its cable, card and switch port."
 _FIX_FOR_REASON = {
     "Died": "Start it again under the same name, and it gets its residual back.",
+    "Gone": "If its host comes back, start it again under the same name.",
     "Silent": "It is paused, down, or its link is cut or choked. It returns by itself once it can.",
     "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
     "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",
@@ -107,7 +109,17 @@ def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list
             "/metrics at its client addresses: set RINGSUM_ETCD_METRICS_PORT."
         )
         found.append(Finding(Cause.ROLLBACK, text, fix))
-    return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
+    found.sort(key=lambda finding: list(Cause).index(finding.cause))
+    return [_with_hosts(finding, ring) for finding in found]
+
+
+def _with_hosts(finding: Finding, ring: Ring) -> Finding:
+    """It is a host that an operator drains or mends."""
+    hosts = {worker.name: worker.host for worker in (*ring.absent, *ring.members)}
+    at_fault = {hosts[name] for name in finding.workers if name in hosts}
+    if not at_fault or len({*hosts.values()}) < 2:
+        return finding
+    return replace(finding, text=f"{finding.text} (on {some_of(at_fault)})")
 
 
 def is_idling(metrics: Metrics) -> bool:

@@ -43,10 +43,15 @@ def durations(seed: int) -> Any:
     return np.random.default_rng(seed).gamma(4, 3, UTTERANCES).clip(0.3, 40)
 
 
-def speech(row: "Row", seed: int) -> "Batches":
+def speech(row: "Row", seed: int, **options: Any) -> "Batches":
     from ringsum.torch import Batches
 
-    return Batches.by_duration(range(UTTERANCES), durations(seed), BATCH_SECONDS, list)
+    return Batches.by_duration(range(UTTERANCES), durations(seed), BATCH_SECONDS, list, **options)
+
+
+def speech_of_known_cost(row: "Row", seed: int) -> "Batches":
+    assert isinstance(row.cost, SpeechCost)
+    return speech(row, seed, cost=row.cost.of)
 
 
 @dataclass(frozen=True)
@@ -58,11 +63,14 @@ class SpeechCost:
     items: float
 
     def __call__(self, row: "Row", seed: int, items: list[int]) -> float:
-        seconds = durations(seed)
-        longest, count = seconds[items].max(), len(items)
+        return (
+            even_cost(row, seed, items) * self.of(len(items), durations(seed)[items].max()).item()
+        )
+
+    def of(self, count: Any, longest: Any, total: Any = None) -> Any:
         # An average batch is 192 s when padded, has 16 items, and its longest has 15.7 s.
         kinds = count * longest / 192, count * longest**2 / 192 / 15.7, count / 15.5
-        return even_cost(row, seed, items) * np.dot(kinds, astuple(self)).item()
+        return np.dot(astuple(self), kinds)
 
 
 @dataclass(frozen=True)
@@ -96,7 +104,7 @@ ONE_PASS = Row(0.96, workers=256, values=2_400_000)
 FOUR_PASSES = Row(0.86, workers=64, values=4_800_000, micro_batches=4)
 UNEVEN = Row(0.95, 64, 16_384, micro_batches=4, data=speech, cost=SpeechCost(0.4, 0.6, 0), steps=20)
 """Its batches' costs vary by 25%."""
-NOISY = replace(UNEVEN, goal=0.9, data=even_data, cost=noisy_cost, run={"step_seconds": 1.73})
+NOISY = replace(UNEVEN, goal=0.9, data=even_data, cost=noisy_cost, run={"step_seconds": 1.77})
 SPEECH = replace(UNEVEN, goal=0.84, workers=24, values=9_600_000, cost=SpeechCost(0.45, 0.5, 0.05))
 
 ROWS = {
@@ -105,6 +113,7 @@ ROWS = {
     "four-passes": FOUR_PASSES,
     "two-rounds": replace(FOUR_PASSES, goal=0.96, run={"two_rounds": True}),
     "uneven": UNEVEN,
+    "uneven-told": replace(UNEVEN, data=speech_of_known_cost),
     "uneven-by-items": replace(UNEVEN, cost=SpeechCost(0.7, 0, 0.3)),
     "uneven-constant": replace(UNEVEN, run={"batches_per_step": 250}),
     "noisy": NOISY,

@@ -105,6 +105,14 @@ def test_under_a_deadline_each_batch_counts_once_through_a_death(launch, kind):
     check_against_plain_pytorch(crew)
 
 
+def test_one_slow_backward_pass_at_the_start_does_not_keep_steps_short(launch):
+    def pass_by(self, seconds):
+        self.now += 500 if self.now and self.once("compiling") else seconds
+
+    crew = launch(variant(Clocked, pass_by=pass_by, steps=12), 1).ends()
+    assert sizes(crew)[0] == 1 and sum(sizes(crew)[4:]) >= 16
+
+
 def test_a_batch_that_outlasts_the_deadline_has_a_step_to_itself(launch):
     crew = launch(variant(Script, micro_batches=1, way={"step_seconds": 1e-6}, epochs=1), 1).ends()
     check_each_item_once(crew, 1)

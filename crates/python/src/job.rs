@@ -182,8 +182,8 @@ pub fn fill_hands(
     Ok(())
 }
 
-/// Cuts up notes. Each has a head of `size` bytes, which begins with two for each process's number
-/// of draws, and then `draw_size` bytes for each draw.
+/// Cuts up notes. Each has a head of `size` bytes, and then `draw_size` bytes for each draw.
+/// After the head's first byte, two for each process give its number of draws.
 ///
 /// Returns the heads in a row, all processes' draws padded to one length, and by name the rest of
 /// the notes that have more.
@@ -204,7 +204,7 @@ pub fn split_notes<'py>(
         };
         let head = cut(size)?;
         heads.extend_from_slice(head);
-        for taken in head.chunks_exact(2).take(processes) {
+        for taken in head[1..].chunks_exact(2).take(processes) {
             let part = cut(usize::from(u16::from_le_bytes([taken[0], taken[1]])) * draw_size)?;
             draws.extend_from_slice(part);
             lengths.push(part.len());

@@ -1,11 +1,11 @@
 """What a worker tells the others in a round.
 
-2 bytes   for each process: how many draws it has taken
-4         for each process: the seconds that a batch took, or 0
-1         flags
+1 byte    flags
+2         for each process: how many draws it has taken
+1         for each process: the seconds that a batch took, roughly, or 0
 8         four digests of its state
 4         the round up to which it has written the log
-5         for each draw from a stream: whether it ended its shard, and the shard's checksum so far
+4         for each draw from a stream: its shard's checksum so far, and a bit: the shard has ended
 rarely    4 bytes of length, and JSON: a failure, or scores
 the rest  the checkpoints' own note
 
@@ -19,17 +19,18 @@ from dataclasses import dataclass, field
 from functools import reduce
 from itertools import compress
 from operator import or_
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from ringsum import _core
 from ringsum.job.data import BatchId
 from ringsum.job.ledger import Flags, seat_of
+from ringsum.job.order import CHECKSUM_BITS
+from ringsum.job.pace import SECONDS, mark_of
 from ringsum.job.seeds import Integers, number_of
 
 _BY_SEAT = "failed", "slow"
-_DRAW = np.dtype([("ended", "?"), ("checksum", "<u4")])
 
 
 class Flag(enum.IntFlag):
@@ -94,25 +95,33 @@ def joined(notes: Sequence[Note], *, is_sharded: bool) -> Note:
 
 class Format:
     def __init__(self, processes: int, *, is_indexed: bool) -> None:
-        self.processes, self.draw_size = processes, 0 if is_indexed else _DRAW.itemsize
-        each = [("taken", "<u2"), ("seconds", "<f4")]
-        fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
-        self.head = np.dtype([(*field, (processes,)) for field in each] + fields)
+        self.processes, self.draw_size = processes, 0 if is_indexed else 4
+        fields = [("flags", "u1"), ("taken", "<u2", (processes,)), ("pace", "u1", (processes,))]
+        self.head = np.dtype([*fields, ("digests", "<u2", (4,)), ("logged", "<u4")])
 
     def write(self, note: Note, of_checkpoints: bytes) -> bytes:
         head, draws, details = np.zeros((), self.head), b"", b""
         head["flags"] = note.flags | (Flag.HAS_DETAILS if note.details else 0)
         head["digests"], head["logged"] = note.digests, note.logged
         for rank, part in enumerate(note.parts or [note]):
-            head["taken"][rank], head["seconds"][rank] = part.taken, part.seconds
-            own = np.zeros(part.taken if self.draw_size else 0, _DRAW)
+            head["taken"][rank], head["pace"][rank] = part.taken, mark_of(part.seconds)
+            own = np.zeros(part.taken if self.draw_size else 0, "<u4")
             if part.ended is not None and part.checksums is not None:
-                own["ended"], own["checksum"] = part.ended[: len(own)], part.checksums[: len(own)]
+                own[:] = (part.checksums & CHECKSUM_BITS | part.ended * (1 << 31))[: len(own)]
             draws += own.tobytes()
         if note.details:
             text = json.dumps(note.details, separators=(",", ":")).encode()
             details = len(text).to_bytes(4, "little") + text
         return head.tobytes() + draws + details + of_checkpoints
+
+
+class Played(NamedTuple):
+    """Each has a value or a row for each seat that has played."""
+
+    taken: Integers
+    seconds: Any
+    ended: Flags
+    checksums: Integers
 
 
 class Notes:
@@ -122,7 +131,7 @@ class Notes:
         sizes = form.head.itemsize, form.processes, form.draw_size
         heads, draws, self.of_checkpoints = _core.split_notes(notes, *sizes)
         self._form, shape = form, (len(notes), form.processes, -1 if draws else 0)
-        draws_by_seat = np.frombuffer(draws, _DRAW).reshape(shape)
+        draws_by_seat = np.frombuffer(draws, "<u4").reshape(shape)
         self._keep(list(notes), np.frombuffer(heads, form.head), draws_by_seat)
         self._details: dict[str, dict[str, Any]] = {}
         for name in self.having(Flag.HAS_DETAILS):
@@ -148,11 +157,11 @@ class Notes:
         """For each seat that was heard."""
         return np.asarray(self._heads["taken"].reshape(-1), np.int64)
 
-    def played(self, column: str, kind: type) -> Any:
-        """A value for each seat that has played, or a row with one for each of its draws."""
-        table = self._draws if column in (_DRAW.names or ()) else self._heads
-        values = table[column][self._has_played].astype(kind)
-        return values.reshape(len(values) * self._form.processes, *values.shape[2:])
+    def played(self) -> Played:
+        heads, draws = self._heads[self._has_played], self._draws[self._has_played]
+        taken, seconds = heads["taken"].reshape(-1), SECONDS[heads["pace"].reshape(-1)]
+        draws = draws.reshape(len(taken), draws.shape[2]).astype(np.int64)
+        return Played(taken.astype(np.int64), seconds, draws > CHECKSUM_BITS, draws & CHECKSUM_BITS)
 
     def by_seat(self, key: str) -> dict[str, Any]:
         return {

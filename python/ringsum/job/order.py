@@ -17,6 +17,9 @@ from ringsum.job.data import BatchId, Catalogue
 SHARD_ORDER = "shard-order"
 """The name that a launch accepts to have its half-read shards start again."""
 
+CHECKSUM_BITS = (1 << 31) - 1
+"""Those that a note has room for."""
+
 Checksums = dict[BatchId, int]
 """Of all that comes before each batch in its shard."""
 
@@ -53,7 +56,8 @@ def check_order(
 ) -> None:
     """Compares the checksums before and after a batch with those known, and adds them to those."""
     for position, checksum in enumerate(checksums or (), batch.position):
-        if known.setdefault(batch._replace(position=position), checksum) != checksum:
+        expected = known.setdefault(batch._replace(position=position), checksum)
+        if (expected ^ checksum) & CHECKSUM_BITS:
             raise Reordered(
                 f"the items up to {catalogue.describe(batch)} are not those that the job had read, "
                 "so going on would repeat some and miss others. Has the shard changed? If read() "

@@ -17,6 +17,12 @@ _LEAST_SHARE, _LEAST_SECONDS = 0.1, 0.1
 _SHORT_BATCH = 0.7
 """Of the mean. With less time left than that, a forward pass is not worth trying."""
 _TIMES_KEPT = 32
+SECONDS = np.append(0.0, np.ldexp(16 + np.arange(255) % 16, np.arange(255) // 16) / 16_000)
+"""What a note's byte stands for: none, or from 1 ms to a minute. It is the same on all machines."""
+
+
+def mark_of(seconds: float) -> int:
+    return int(SECONDS[:-1].searchsorted(seconds))
 
 
 class Pace:
@@ -29,7 +35,7 @@ class Pace:
 
     def follow(self, theirs: NDArray[np.float64]) -> None:
         """Chooses the number with which the whole job counts the most batches in a second."""
-        own, most = min(self.own), self._most
+        own, most = min(*self.own, SECONDS[-1]), self._most
         if own * most < _LEAST_SECONDS:
             self.batches = most
         elif len(theirs := np.sort(theirs[theirs > 0])):
@@ -48,28 +54,28 @@ class Deadline:
     def __init__(self, seconds: float, device: torch.device) -> None:
         self._seconds, self._device = seconds, device
         self._passes: deque[tuple[float, float]] = deque(maxlen=_TIMES_KEPT)
-        """The seconds of recent batches' two passes. A step's last waits for the ring, too."""
-        self._forward: float | None = None
-        self._end = self._began = 0.0
+        """The seconds of recent batches' two passes."""
+        self._end = self._began = self._forward = 0.0
+        self._is_first = True
 
     def begin_step(self) -> None:
-        self._end, self._forward = time.monotonic() + self._seconds, None
+        self._end, self._is_first = time.monotonic() + self._seconds, True
 
     def begin_batch(self) -> None:
-        now = self._now()
-        if self._forward is not None:
-            self._passes.append((self._forward, now - self._began - self._forward))
-        self._began = now
+        self._began = self._now()
 
     def batches_left(self) -> int:
         """After a forward pass: how many more may fit. It is -1 if even this one will not."""
-        now, is_first = self._now(), self._forward is None
-        self._forward = forward = now - self._began
+        self._forward = forward = (now := self._now()) - self._began
         usual, backward = np.median(self._passes or [(forward, 2 * forward)], axis=0).tolist()
         spare = self._end - now - forward * backward / usual
         if spare < 0:
-            return 0 if is_first else -1
+            return 0 if self._is_first else -1
         return int(spare / (usual + backward) + 1 - _SHORT_BATCH)
+
+    def end_batch(self) -> None:
+        self._passes.append((self._forward, self._now() - self._began - self._forward))
+        self._is_first = False
 
     def _now(self) -> float:
         if self._device.type != "cpu":

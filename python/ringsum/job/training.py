@@ -305,6 +305,8 @@ class Training:
                         raise
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
+                if deadline:
+                    deadline.end_batch()
                 self._reached.update(each for each in self._unsummed if each.grad is not None)
                 return loss.detach(), weight
         finally:
@@ -432,11 +434,12 @@ class Training:
             played = []
         ledger.seeking = {*ledger.names_of(notes.details(SEEKING))}
         seats = ledger.all_seats_of(played)
-        taken = notes.played("taken", np.int64)[: len(seats)]
+        taken, seconds, ended, checksums = notes.played()
         if not course.turn:
-            ledger.quotas.time(ledger.hands, seats, taken, notes.played("seconds", np.float64))
-        draws = notes.played("ended", bool), course.step, course.turn
-        counted = ledger.count(seats, taken, *draws, notes.played("checksum", np.int64))
+            ledger.quotas.time(ledger.hands, seats, taken[: len(seats)], seconds)
+        counted = ledger.count(
+            seats, taken[: len(seats)], ended, course.step, course.turn, checksums
+        )
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
@@ -446,7 +449,7 @@ class Training:
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
         if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
-            self._pace.follow(notes.played("seconds", np.float64))
+            self._pace.follow(notes.played().seconds)
 
     def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
         course, (total, late_weight) = self._course, step.sums["(loss)"].tolist()

@@ -138,7 +138,8 @@ impl Codec {
         assert_eq!(job.message.len(), layout.partial_sum_len(job.blocks.clone(), job.extra_bits));
         let lens =
             [job.residual.len(), job.recent.len(), job.staged.len(), job.staged_recent.len()];
-        assert_eq!(lens, [layout.values(job.blocks.clone()).len(); 4]);
+        let has_none = lens == [0; 4] && layout.are_plain(job.blocks.clone());
+        assert!(has_none || lens == [layout.values(job.blocks.clone()).len(); 4]);
         let (level, delivers_all, step_key) =
             (self.level, self.delivers_all, self.key.child(job.step));
         let is_early = self.state.steps < settings.early_steps;

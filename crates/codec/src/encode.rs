@@ -29,7 +29,8 @@ pub struct Encode<'a> {
     pub gradients: &'a [Option<Source<'a>>],
     /// The same children in the same order give the same bits.
     pub children: &'a [Message<'a>],
-    /// Cut to `values(blocks)`, as are `recent` and the two staged buffers.
+    /// Cut to `values(blocks)`, as are `recent` and the two staged buffers. If the blocks are
+    /// [plain](Layout::are_plain) and their accounts zero, all four may be empty, since they stay zero.
     pub residual: &'a [f32],
     /// The second account. It is zeros at first, and may be made zeros again at any time.
     pub recent: &'a [u8],
@@ -156,7 +157,7 @@ impl Encoder<'_> {
             let gradient = tensor.map_or(Source::ZEROS, |it| it.part(run.values.clone()));
             children.iter_mut().for_each(|child| child.begin_run(&run));
             let marks = combine(tensor.is_none(), fate, &mut children);
-            let (values, recent) = places(&run, origin);
+            let (values, recent) = places(&run, origin, job.staged);
             let work = Job {
                 run: &run,
                 gradient,
@@ -170,11 +171,13 @@ impl Encoder<'_> {
                     recent: &mut job.staged_recent[recent],
                 },
                 scratch,
-                sketcher: (!layout.tensors()[run.tensor].exact).then_some(Sketcher {
-                    sketches: &mut encoded.findings.sketches,
-                    key: step_key.child(u64::MAX),
-                    is_owner: job.sender == OWNER,
-                }),
+                sketcher: (layout.has_errors() && !layout.tensors()[run.tensor].exact).then_some(
+                    Sketcher {
+                        sketches: &mut encoded.findings.sketches,
+                        key: step_key.child(u64::MAX),
+                        is_owner: job.sender == OWNER,
+                    },
+                ),
                 outcome: Outcome::default(),
             };
             writer.begin_run();
@@ -232,8 +235,9 @@ pub fn checksum_of(
 }
 
 /// Where a run lies in the residual and in `recent`, if those are cut to start at `origin`.
-fn places(run: &Run, origin: usize) -> (Range<usize>, Range<usize>) {
-    (run.in_buffer(origin), if run.is_always_plain { 0..0 } else { run.in_buffer(origin) })
+fn places(run: &Run, origin: usize, residual: &[f32]) -> (Range<usize>, Range<usize>) {
+    let values = if residual.is_empty() { 0..0 } else { run.in_buffer(origin) };
+    (values.clone(), if run.is_always_plain { 0..0 } else { values })
 }
 
 fn accounts<'a>(
@@ -242,7 +246,7 @@ fn accounts<'a>(
     residual: &'a [f32],
     recent: &'a [u8],
 ) -> Accounts<&'a [u8]> {
-    let places = places(run, origin);
+    let places = places(run, origin, residual);
     Accounts { residual: cast_slice(&residual[places.0]), recent: &recent[places.1] }
 }
 

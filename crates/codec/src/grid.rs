@@ -58,7 +58,9 @@ impl Grid {
 
     #[inline(always)]
     pub fn packed_len(&self, vectors: usize) -> usize {
-        PLANE_LEN * vectors.div_ceil(self.symbol.digits) * self.symbol.bits as usize
+        let Symbol { digits, bits, .. } = self.symbol;
+        PLANE_LEN
+            * (vectors / digits * bits as usize + self.symbol.of(vectors % digits).bits as usize)
     }
 
     /// How far apart the levels of so many vectors lie, and the lowest. They are as large as the
@@ -134,6 +136,16 @@ impl Grid {
 }
 
 impl Symbol {
+    /// The last symbol may have fewer digits, and then has only the bits that those need.
+    #[inline(always)]
+    fn of(self, digits: usize) -> Self {
+        Self {
+            digits,
+            bits: (self.levels as u32).pow(digits as u32).next_power_of_two().ilog2(),
+            ..self
+        }
+    }
+
     /// Gives `work` the lines of each symbol. The usual grids have copies of it, with their numbers
     /// as constants, for as many symbols as fill a word.
     #[inline(always)]
@@ -154,7 +166,8 @@ impl Symbol {
             _ => lines,
         };
         for lines in rest.chunks_mut(self.digits) {
-            work(lines, self);
+            let symbol = if lines.len() < self.digits { self.of(lines.len()) } else { self };
+            work(lines, symbol);
         }
     }
 }

@@ -29,7 +29,7 @@ pub struct Job<'a, 'b> {
     pub accounts: Accounts<&'a [u8]>,
     pub staged: Accounts<&'a mut [u8]>,
     pub scratch: &'a mut Scratch,
-    /// `None` for an exact tensor.
+    /// `None` for an exact tensor, and in a job that compresses nothing.
     pub sketcher: Option<Sketcher<'a>>,
     pub outcome: Outcome,
 }

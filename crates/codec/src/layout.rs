@@ -199,6 +199,17 @@ impl Layout {
         (0..self.tensors.len()).map(|tensor| self.usual_bits(tensor)).min().unwrap_or(PLAIN_BITS)
     }
 
+    /// Whether any tensor is compressed.
+    pub fn has_errors(&self) -> bool {
+        let end = &self.offsets[self.tensors.len()];
+        end.bytes != [end.plain_bytes; _]
+    }
+
+    /// Whether these blocks travel as float32 in every step.
+    pub fn are_plain(&self, blocks: Range<usize>) -> bool {
+        self.cuts[self.tensors_in(blocks)].iter().all(|cut| cut.formats.is_none())
+    }
+
     pub fn tensors(&self) -> &[TensorSpec] {
         &self.tensors
     }

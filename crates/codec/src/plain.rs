@@ -67,6 +67,9 @@ impl Kernel for Plain<'_, '_> {
 /// Moves the residual to the input, and gives its energy.
 #[inline(always)]
 fn pay_all<V: Vector>(job: &mut Job<'_, '_>, window: Window) -> f64 {
+    if job.staged.residual.is_empty() {
+        return 0.0;
+    }
     let mut totals = Totals::<V>::new();
     for row in 0..window.height {
         let balance = job.accounts.row(window, row);

@@ -158,9 +158,9 @@ const WHOLE: usize = 1000;
 fn every_build_gives_the_same_bits() {
     let expected = [
         (1, 0xca53_e6ba_ff86_294d),
-        (2, 0x8ca1_3201_69a3_1b7a),
-        (3, 0x37db_ca45_b0df_4e6a),
-        (4, 0x8224_24bd_762f_f32e),
+        (2, 0x415a_3201_2528_b87e),
+        (3, 0x5afd_377c_9428_23b0),
+        (4, 0x86f6_c0fb_682d_a532),
         (8, 0x6320_9cef_6483_dadb),
         (32, 0xcace_4319_3576_724e),
     ];
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x93c2_4a22_c298_8207, "{found:x}");
+    assert!(found == 0xe5ba_0ab5_1a9c_7cb9, "{found:x}");
 }
 
 #[test]
@@ -187,6 +187,35 @@ fn every_instruction_set_gives_the_same_bits() {
             assert!(transcript(level, bits, WHOLE) == expected, "{level:?} at {bits} bits");
         }
     }
+}
+
+#[test]
+fn plain_blocks_give_the_same_message_without_their_accounts() {
+    let codec = Codec::new(tensors(), settings(32), 5);
+    let (layout, blocks) = (codec.layout(), 0..codec.layout().block_count());
+    let gradient = gradient(Key(0), 1.0, layout.buffer_len());
+    let tensors = layout.tensors_in(blocks.clone());
+    let gradients =
+        Vec::from_iter(tensors.map(|it| Some(gradient[layout.tensor_values(it)].into())));
+    let [with, without] = [layout.buffer_len(), 0].map(|len| {
+        let mut message = vec![0; layout.result_len(blocks.clone())];
+        let job = Encode {
+            step: 0,
+            blocks: blocks.clone(),
+            gradients: &gradients,
+            children: &[],
+            residual: &vec![0.0; len],
+            recent: &vec![0; len],
+            checksum: Some(0),
+            staged: &mut vec![0.0; len],
+            staged_recent: &mut vec![0; len],
+            sender: OWNER,
+            extra_bits: 0,
+            message: &mut message,
+        };
+        (codec.encode(job).unwrap(), message)
+    });
+    assert!(with == without);
 }
 
 #[test]

@@ -12,13 +12,14 @@ const STEP: u64 = 2;
 /// A name, a shape, the levels, and whether the value at a place is live.
 type Case = (&'static str, [usize; 2], u16, fn(usize) -> bool);
 
-const CASES: [Case; 7] = [
+const CASES: [Case; 8] = [
     ("short", [1, 40], 4, |_| true),
     ("full-tile", [64, 64], 3, |_| true),
     ("low", [4, 70], 16, |_| true),
     ("narrow", [90, 9], 2, |_| true),
     ("rare-rows", [40, 64], 4, |at| at / 64 % 20 == 3),
     ("few-zeros", [24, 40], 6, |at| at % 101 != 0),
+    ("triangle", [24, 40], 5, |at| at % 40 <= at / 40),
     ("pruned", [24, 40], 4, |at| at * at % 7 < 2),
 ];
 

@@ -115,11 +115,12 @@ fn resolution(error: f64, values: usize) -> f64 {
 /// One member's part of a summary's sketches. A flush needs them, since members' residuals may be alike.
 pub(crate) fn sketches(codec: &Codec, measures: &[Measure]) -> Option<[[[f32; 32]; 4]; 2]> {
     let norm = measures.iter().map(|measure| measure.sum_energy).sum::<f64>().sqrt();
-    let sketches = codec.sketches();
+    let (sketches, layout) = (codec.sketches(), codec.layout());
     let relative = |sketch: Sketch| {
         from_fn(|part| from_fn(|i| (sketch.buckets()[32 * part + i] / norm) as f32))
     };
-    let are_needed = norm > 0.0 && (sketches.are_needed() || codec.layout().is_flush());
+    let are_needed =
+        norm > 0.0 && (sketches.are_needed() || (layout.is_flush() && layout.has_errors()));
     are_needed.then(|| [sketches.gradient, sketches.delivered].map(relative))
 }
 

@@ -98,6 +98,24 @@ fn in_order([low, high]: [__m256i; 2]) -> Avx2 {
     ])))
 }
 
+const EIGHT: [i32; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+/// For a bit of each of eight `lanes`: where `compress` takes each lane from, or else where `expand` does.
+#[inline(always)]
+fn places(lanes: u8, expands: usize) -> __m256i {
+    static PLACES: [[[u8; 8]; 2]; 256] = {
+        let (mut table, mut i) = ([[[0; _]; _]; _], 0);
+        while i < 256 * 8 {
+            let (lanes, lane) = (i / 8, i % 8);
+            let rank = (lanes & ((1_usize << lane) - 1)).count_ones();
+            (table[lanes][0][rank as usize], table[lanes][1][lane]) = (lane as u8, rank as u8);
+            i += 1;
+        }
+        table
+    };
+    avx2!(_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(cast(PLACES[usize::from(lanes)][expands]))))
+}
+
 impl Vector for Avx2 {
     const HOLDS_GROUP: bool = false;
 
@@ -355,5 +373,38 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn short_exchange(self, distance: usize) -> Self {
         self.shuffle_bytes(exchanged_shorts(distance % 8)).exchange(distance / 8 * 4)
+    }
+
+    #[inline(always)]
+    fn compress(self, lanes: u16) -> Self {
+        let [low, high] = lanes.to_le_bytes();
+        let count = avx2!(_mm256_set1_epi32(low.count_ones() as i32));
+        Self(avx2!({
+            // The upper half's lanes follow the lower's, and wrap round.
+            let later =
+                _mm256_permutevar8x32_epi32(places(high, 0), _mm256_sub_epi32(cast(EIGHT), count));
+            let (first, next) = (
+                _mm256_permutevar8x32_ps(self.0[0], places(low, 0)),
+                _mm256_permutevar8x32_ps(self.0[1], later),
+            );
+            [_mm256_blendv_ps(next, first, cast(_mm256_cmpgt_epi32(count, cast(EIGHT)))), next]
+        }))
+    }
+
+    #[inline(always)]
+    fn expand(self, lanes: u16) -> Self {
+        let [low, high] = lanes.to_le_bytes();
+        let count = avx2!(_mm256_set1_epi32(low.count_ones() as i32));
+        Self(avx2!({
+            let next = _mm256_blendv_ps(
+                self.0[0],
+                self.0[1],
+                cast(_mm256_cmpgt_epi32(count, cast(EIGHT))),
+            );
+            [
+                _mm256_permutevar8x32_ps(self.0[0], places(low, 1)),
+                _mm256_permutevar8x32_ps(next, _mm256_add_epi32(places(high, 1), count)),
+            ]
+        }))
     }
 }

@@ -24,12 +24,17 @@ pub fn noise(levels: u16) -> f64 {
 
 pub fn len(levels: u16, values: usize) -> usize {
     let (digits, bits, ..) = grid(levels);
-    4 * values.div_ceil(32).div_ceil(digits) * bits
+    let vectors = values.div_ceil(32);
+    4 * (vectors / digits * bits + bits_for(levels.into(), vectors % digits))
+}
+
+fn bits_for(levels: i32, digits: usize) -> usize {
+    (digits as f64 * f64::from(levels).log2()).ceil() as usize
 }
 
 /// Replaces `values` by their levels. Gives the bytes, and the dot product of the two.
 pub fn quantize(levels: u16, values: &mut [i16]) -> (Vec<u8>, i32) {
-    let ((digits, bits, spacing, noise), levels) = (grid(levels), i32::from(levels));
+    let ((digits, _, spacing, noise), levels) = (grid(levels), i32::from(levels));
     let root = (values.len() as f64).sqrt();
     let inverse = (65_536.0 / (spacing * 32_000.0 / root)).round() as i32;
     let half = (spacing * 32_400.0 / 8.0 / (root + 8.0 * noise.sqrt())) as i32;
@@ -44,7 +49,9 @@ pub fn quantize(levels: u16, values: &mut [i16]) -> (Vec<u8>, i32) {
                 overlap += level * i32::from(*value);
                 (*value, number) = (level as i16, number * levels + code);
             }
-            string.extend((0..bits).map(|bit| (number >> bit & 1) as u8));
+            string.extend(
+                (0..bits_for(levels, symbol.len() / 32)).map(|bit| (number >> bit & 1) as u8),
+            );
         }
     }
     let (words, mut all) = (strings[0].len() / 16, Vec::<u8>::new());

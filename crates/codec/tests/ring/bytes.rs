@@ -39,7 +39,7 @@ fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
 #[test]
 fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
     let tensors = [None, Some(3)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
-    for (bits, lens) in [(2, [70, 102]), (1, [38, 102]), (32, [1024, 102])] {
+    for (bits, lens) in [(2, [58, 102]), (1, [38, 102]), (32, [1024, 102])] {
         let codec = Codec::new(tensors.to_vec(), tuned(bits, &[]), 0);
         assert_eq!([0, 1].map(|t| codec.layout().partial_sum_len(t..t + 1, -1)), lens);
     }
@@ -48,7 +48,7 @@ fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
 #[test]
 fn three_levels_take_five_values_to_a_byte() {
     let codec = Codec::new(vec![tensor(&[64, 64])], tuned(2, &[("levels", "3,4,8,16,32,64")]), 0);
-    assert_eq!(codec.layout().partial_sum_len(0..1, -1), 3 + 49 + 16 * 256_usize.div_ceil(5));
+    assert_eq!(codec.layout().partial_sum_len(0..1, -1), 3 + 49 + 4096_usize.div_ceil(5));
 }
 
 #[test]

@@ -244,7 +244,9 @@ impl Workspace {
             );
             accounts = Accounts::zeros(values.len());
         }
-        let Accounts { residual, recent } = &accounts;
+        // A job whose accounts stay zero has none.
+        let len = job.staged.len();
+        let (residual, recent) = (&accounts.residual[..len], &accounts.recent[..len]);
         self.codec.encode(Encode { residual, recent, checksum: None, ..job }).map_err(|bad| {
             BadValue {
                 tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
@@ -443,9 +445,17 @@ impl Backend for Workspace {
 
         let unchecked = self.residual.unchecked_accounts(values.clone());
         let unchecked = unchecked.filter(|_| self.overflows < MOST_OVERFLOWS);
-        let (residual, recent, _) = unchecked.unwrap_or_default();
-        // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
-        let (staged, staged_recent) = unsafe { self.residual.staged(values.clone()) };
+        // What travels as float32 leaves no residual, so accounts that are zero need no visit.
+        let stays_zero = matches!(unchecked, Some((.., 0)))
+            && self.sharing.is_none()
+            && !self.estate.lock().is_leaving
+            && self.codec.layout().are_plain(chunk.blocks.clone());
+        let (residual, recent, _) = unchecked.filter(|_| !stays_zero).unwrap_or_default();
+        let (staged, staged_recent) = match stays_zero {
+            true => Default::default(),
+            // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
+            false => unsafe { self.residual.staged(values.clone()) },
+        };
         let mut job = Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
@@ -464,7 +474,10 @@ impl Backend for Workspace {
         let encoded = sharing.and_then(|it| it.encode((&self.codec, &self.regions()), &mut job));
         let encoded = encoded.map_or_else(|| self.encode_here(job), Ok)?;
         self.codec.absorb(&encoded.findings);
-        self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
+        match stays_zero {
+            true => _ = self.residual.leave_in_place(values),
+            false => self.residual.note_staged(chunk.blocks.clone(), values, &encoded),
+        }
         let other = encoded.sparse.as_deref().or((!rows.is_empty()).then_some(message));
         let body = other.map(|message| body::join(prefix, &rows, message));
         Ok(Encoded { checksum: encoded.checksum, body })

@@ -134,15 +134,27 @@ pub fn step(members: &mut [Member], gradients: &[Vec<Option<Gradient>>]) {
     }
 }
 
+/// The chunks of a step of so many values, and what all members together allocate in it.
+fn chunks_and_allocations(values: usize) -> (usize, usize) {
+    let dir = tempfile::tempdir().unwrap();
+    let tensors = vec![TensorSpec::new("weight", [values])];
+    let mut members = members(MEMBERS, dir.path(), |config| config.tensors.clone_from(&tensors));
+    let chunks = members[0].0.routing().unwrap().chunks.len();
+    let gradients = vec![vec![Some(Arc::new(vec![1.0f32; values]) as Gradient)]; MEMBERS];
+    let mut step = || step(&mut members, &gradients);
+    // One for each version of the residual.
+    step();
+    step();
+    (chunks, allocation_counter::measure(step).count_total as usize)
+}
+
 #[test]
 fn a_steady_step_allocates_nothing_for_each_chunk() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut members = members(MEMBERS, dir.path(), |_| {});
-    let chunks = members[0].0.routing().unwrap().chunks.len();
-    let gradients = vec![vec![Some(Arc::new(vec![1.0f32; VALUES]) as Gradient)]; MEMBERS];
-    let mut step = || step(&mut members, &gradients);
-    step();
-    let allocations = allocation_counter::measure(step).count_total as usize;
+    let [(few, usual), (chunks, allocations)] = [VALUES / 4, VALUES].map(chunks_and_allocations);
     // All members together make fewer than one member would, at one for each chunk.
     assert!(allocations < chunks, "{allocations} allocations for {chunks} chunks");
+    assert!(
+        allocations < usual + (chunks - few) / 4,
+        "{allocations}, and {usual} for {few} chunks"
+    );
 }

@@ -8,7 +8,6 @@ import pickle
 import socket
 from collections import Counter
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from typing import Any, Literal, TypeVar, cast
 
@@ -169,13 +168,6 @@ class Collectives:
     def declare_result(self) -> None:
         """Says that the job's result is safe, though its save failed."""
         self._lost_result = None
-
-    def begin_step(self) -> None:
-        """Does nothing, since in lockstep no worker has to find its place in the loop."""
-
-    def over_present(self) -> AbstractContextManager[None]:
-        """Does nothing, since in lockstep all are present."""
-        return nullcontext()
 
     def _gather(
         self,

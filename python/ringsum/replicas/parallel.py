@@ -37,7 +37,6 @@ class DataParallel(parallel.DataParallel):
         replica: That group, or the number of processes in every replica. They are on one machine,
             and have consecutive ranks.
         own_ranks: Each replica has a default group of its own instead, and the script knows it.
-        check_batches: Has no effect, since ringsum does not look at the model's inputs.
     """
 
     def __init__(
@@ -50,7 +49,6 @@ class DataParallel(parallel.DataParallel):
         # torch.distributed then mean one replica, which a script for DDP does not expect. Turn it
         # on for a script that never takes them for the job's. See journal/replicas-in-lockstep.md.
         own_ranks: bool = False,
-        check_batches: bool = False,
         **settings: Any,
     ) -> None:
         device = next((each.device for each in module.parameters()), torch.device("cpu"))

@@ -18,6 +18,11 @@ with open("starts", "a") as file:
 """
 
 
+def starts_on(hosts, name):
+    lines = map(str.split, (hosts.folder / "starts").read_text().splitlines())
+    return [int(pid) for host, pid in lines if host == name]
+
+
 def leave_when_asked(fleet):
     """Returns how many were asked in each wave, and the size of the ring then."""
     asked, waves = [], []
@@ -118,15 +123,10 @@ def test_a_host_is_checked_again_before_a_restart_of_all(hosts):
 def test_a_warm_spare_goes_on_in_its_process_unless_it_has_needed_its_rank(hosts, reads_its_rank):
     script = NOTES_ITS_START + 'int(os.environ["RANK"])' * reads_its_rank + SCRIPT
     hosts.run("", "--hosts=3", "--warm-spares", script=script).start_with_spares("abc", "d")
-
-    def runs():
-        lines = map(str.split, (hosts.folder / "starts").read_text().splitlines())
-        return [int(pid) for host, pid in lines if host == "d"]
-
-    until(lambda: "will start cold" in hosts.log("d") if reads_its_rank else runs())
+    until(lambda: "will start cold" in hosts.log("d") if reads_its_rank else starts_on(hosts, "d"))
     hosts.signal_everything(signal.SIGKILL, "a")
     hosts.await_steps(*"dbc")
-    assert runs().index(hosts.seen("d")["pid"]) == reads_its_rank
+    assert starts_on(hosts, "d").index(hosts.seen("d")["pid"]) == reads_its_rank
     keys = "RANK", "RINGSUM_NAME", "GROUP_RANK", "RINGSUM_RESTART_COUNT", "RINGSUM_STANDS_IN"
     assert [hosts.variable(key, "d")[0] for key in keys] == ["0", "w0", "0", "1", "1"]
     assert hosts.finish(*"bcd") == [0, 0, 0]
@@ -171,3 +171,19 @@ def test_a_job_shrinks_below_its_first_quorum_and_grows_past_its_first_size(host
     assert hosts.variable("RINGSUM_GENERATION", *"abcde") == ["0"] * 5
     assert hosts.finish(*"abcde") == [0] * 5
     assert not any("written off" in hosts.log(name) for name in "abcde")
+
+
+@pytest.mark.long
+def test_a_warm_replica_keeps_its_processes_and_their_own_ranks(hosts):
+    script = NOTES_ITS_START + 'import torch; torch.distributed.init_process_group("gloo")'
+    script += JOB.replace("progress=False", "progress=False, replica=torch.distributed.group.WORLD")
+    options = "--hosts=3", "--processes=2", "--group=replica", "--warm-spares"
+    hosts.run("", *options, script=script).start(*"abc")
+    hosts.await_steps(*"abc", members=6)
+    hosts.start("d")
+    until(lambda: len(starts_on(hosts, "d")) == 2)
+    hosts.signal_everything(signal.SIGKILL, "c")
+    hosts.await_steps(*"abd", members=6)
+    assert hosts.seen("d")["pid"] in starts_on(hosts, "d")[:2]
+    assert hosts.variable("RINGSUM_REPLICA", "d") == ["2"] != hosts.variable("RANK", "d")
+    assert hosts.finish(*"abd") == [0, 0, 0]

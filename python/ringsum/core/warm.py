@@ -21,4 +21,7 @@ def await_a_place() -> None:
     if path := os.environ.get(WARM):
         while not os.path.exists(path):
             time.sleep(_LOOK_EVERY_SECONDS)
-        os.environ.update(json.loads(Path(path).read_text()) | {WARM: ""})
+        variables = json.loads(Path(path).read_text())
+        if "RINGSUM_REPLICA" in variables:  # Its processes have ranks of their own.
+            del variables["RANK"]
+        os.environ.update(variables | {WARM: ""})

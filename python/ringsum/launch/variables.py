@@ -74,6 +74,7 @@ class Layout(NamedTuple):
 
     def unplaced(self, index: int, folder: Path) -> dict[str, str]:
         """For a warm spare's worker. A script that reads its rank too early must fail at that."""
-        env = dict.fromkeys(("RANK", "RINGSUM_RANK", "GROUP_RANK"), "unknown-in-a-warm-spare")
-        env |= {WORKER: f"spare{index}", "LOCAL_RANK": str(index), "RINGSUM_RESTART_COUNT": "1"}
-        return env | {WARM: str(folder / f"place-{secrets.token_hex(8)}")}
+        env = dict.fromkeys([*self.own(0, index), "GROUP_RANK"], "unknown-in-a-warm-spare")
+        env |= {WORKER: f"spare{index}", "LOCAL_RANK": self.own(0, index)["LOCAL_RANK"]}
+        place = folder / f"place-{secrets.token_hex(8)}"
+        return env | {"RINGSUM_RESTART_COUNT": "1", WARM: str(place)}

@@ -23,8 +23,9 @@ class WarmWorkers:
 
     def take(self, workers: list[Process]) -> None:
         """Has each of these go on with a warm run when it is started, in place of a new one."""
+        by_local_rank = {worker.env["LOCAL_RANK"]: worker for worker in workers}
         for warm in self._processes:
-            workers[int(warm.env["LOCAL_RANK"])].inherit(warm)
+            by_local_rank[warm.env["LOCAL_RANK"]].inherit(warm)
 
     def stop(self) -> None:
         kill_together(self._processes)

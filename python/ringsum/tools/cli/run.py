@@ -150,9 +150,9 @@ def run(
             )
         if (min_hosts or 0) > hosts:
             raise typer.BadParameter("--min-hosts cannot be more than --hosts")
-        if warm_spares and processes:
-            raise typer.BadParameter("--warm-spares does not go with --processes")
         layout = Layout(per_host, processes, group or Group.JOB)
+        if warm_spares and layout.is_one_group:
+            raise typer.BadParameter("--warm-spares with --processes needs --group replica")
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
         shape += " --after leader" if after == After.LEADER else ""

@@ -19,6 +19,16 @@ A spare cannot know which rank it will get, and a script may read its rank in it
 The wait is in `launchers.place()`, which every way in calls before it joins. The agent then writes the seat's variables to a file, and
 takes the process for that worker's first run. So nothing after that point differs from a cold start.
 
+These are three runs of `python -m benchmarks.hosts cold-spare warm-spare`. Four hosts train a model of 1e6 values with steps of 1.5 s, on loopback and four busy cores.
+
+| from the seat to its first counted step | seconds | steps without it |
+|---|--:|--:|
+| cold | 10.8, 12.5, 12.1 | 7, 8, 7 |
+| warm | 7.4, 7.7, 7.3 | 4, 4, 4 |
+
+The goal was three steps, so it is missed. That script starts in a few seconds, and a real one gains its whole start-up. I did not trace the four steps.
+Before either, a host that was killed keeps its seat for 11 s, which is `--lost-after`. `drain --now` of a host whose worker is frozen took 1.3 to 1.6 s.
+
 **Not built: following the steps.** A warm spare still copies the state, which takes 12 s, or eight steps, in the reference job. To count within
 three steps there, it must copy and replay before it has a name, and then join under one with its state kept. That is a change to the protocol.
 

@@ -24,6 +24,14 @@ A committed step is final, so the survivors' state is a true past of their run, 
 4. **Remove.** An offer goes, with its files, when the log has passed its serial. No launch can adopt it then, so the two cannot race.
    An adopted save has its forerunner's ordinal, so it takes none of `keep`'s places, and goes at the next checkpoint unless it has a tag.
 
+## What it gains
+
+`python -m benchmarks.hosts power-cut` freezes two of four hosts, whose model has 1e6 values. In each of three runs the others had saved 9.7 s later, and the next launch
+did none of the 13 steps again. That is nearly all detection. A large state was not timed: each of 128 survivors of the reference job hashes 14.4 GB, and writes 113 MB.
+
+The checker of `Job` had no fault that kept a ring stuck for so long. With the new `power_cut`, four runs resumed from such a save, and matched their replay in plain PyTorch.
+Reading that checker showed what I had missed: the training log's last records died with their scribe.
+
 ## Options that were dropped
 
 - **A short ring that commits notes only.** The save's stages would run unchanged. But it is a second kind of ring beside a majority that may live, in the protocol's most delicate part.

@@ -2,15 +2,14 @@
 
 use bytemuck::Zeroable;
 
-use crate::accounts::{Accounts, Balances, Reading};
-use crate::dtype::Dtype::{Bfloat16, Float32};
-use crate::energy::Squares;
+use crate::accounts::{Accounts, Balance, Reading, Totals};
+use crate::energy::Total;
 use crate::layout::Run;
 use crate::measure::Measure;
 use crate::memory::{Ahead, Row, Source, get, read_row, set, times};
 use crate::message::Reader;
 use crate::random::Key;
-use crate::simd::{Vector, inlined, unrolled};
+use crate::simd::{Vector, inlined};
 use crate::sketch::Sketches;
 use crate::tile::Work;
 use crate::tiling::{ACROSS, Tile, Window};
@@ -19,7 +18,6 @@ use crate::tiling::{ACROSS, Tile, Window};
 #[derive(Zeroable)]
 pub struct Scratch {
     pub input: Tile,
-    pub balances: Balances,
     pub work: Work,
 }
 
@@ -53,26 +51,67 @@ pub struct Outcome {
     pub has_sent: bool,
 }
 
-impl Job<'_, '_> {
-    /// Makes the gradient's tile the input, and gives its energy.
+/// What a pass over a tile's input has found.
+#[derive(Clone, Copy)]
+pub struct Input {
+    pub energy: f64,
+    /// What lies beyond the tile's width counts too.
+    pub may_have_zeros: bool,
+}
+
+/// Such a pass.
+pub struct Survey<V> {
+    squares: Total<V>,
+    least: V,
+}
+
+impl<V: Vector> Survey<V> {
     #[inline(always)]
-    pub fn read_gradient<V: Vector>(&mut self, window: Window) -> f64 {
+    pub fn new() -> Self {
+        Self { squares: Total::new(), least: V::splat(1.0) }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, row: Row<V>) {
+        self.squares.add(row);
+        self.least =
+            self.least.least_size(row[0].least_size(row[1]).least_size(row[2].least_size(row[3])));
+    }
+
+    /// The rows are also in the `tile`.
+    #[inline(always)]
+    pub fn finish(self, tile: &Tile, height: usize) -> Input {
+        Input {
+            energy: self.squares.energy_of(height, inlined!(|row| get(tile, row))),
+            may_have_zeros: self.least.zero_lanes() != 0,
+        }
+    }
+}
+
+impl Job<'_, '_> {
+    /// Makes the gradient's tile the input.
+    #[inline(always)]
+    pub fn read_gradient<V: Vector>(&mut self, window: Window) -> Input {
         let (Source { dtype, bytes, factor }, input) = (self.gradient, &mut self.scratch.input);
-        let energy = V::call(inlined!(move || {
-            let mut squares = Squares::<V>::new();
+        let found = window.run::<V, _>(inlined!(move |window: Window| {
+            let mut survey = Survey::<V>::new();
             for row in 0..window.height {
                 let values = times(read_row(dtype, bytes, window.row(row)), factor);
-                squares.add(values);
+                survey.add(values);
                 set(input, row, values);
             }
-            squares.energy_of(&input[..ACROSS * window.height])
+            survey.finish(input, window.height)
         }));
-        self.outcome.measure.gradient_energy += energy;
+        self.outcome.measure.gradient_energy += found.energy;
         if let Some(Sketcher { sketches, key, .. }) = &mut self.sketcher {
             let key = key.child(self.run.place_of(&window) as u64);
             sketches.gradient.add_tile::<V>(&self.scratch.input[..ACROSS * window.height], key);
         }
-        energy
+        found
+    }
+
+    pub fn sketches_sent(&self) -> bool {
+        self.sketcher.as_ref().is_some_and(|it| it.is_owner)
     }
 
     /// The input has become what was sent.
@@ -85,47 +124,56 @@ impl Job<'_, '_> {
     }
 
     #[inline(always)]
-    pub fn read_accounts<V: Vector>(&mut self, window: Window) -> Reading {
-        let reading = self.accounts.read::<V>(self.run, window, &mut self.scratch.balances);
-        self.outcome.read_checksum = self.outcome.read_checksum.wrapping_add(reading.checksum);
-        reading
-    }
-
-    /// Gives the residual's energy.
-    #[inline(always)]
-    pub fn stage_accounts<V: Vector>(&mut self, window: Window) -> f64 {
-        let staged = self.staged.write::<V>(self.run, window, &self.scratch.balances);
+    pub fn note(&mut self, read: Reading, staged: Reading) {
+        self.outcome.read_checksum = self.outcome.read_checksum.wrapping_add(read.checksum);
         self.outcome.checksum = self.outcome.checksum.wrapping_add(staged.checksum);
         self.outcome.measure.residual_energy += staged.residual_energy;
-        staged.residual_energy
+    }
+
+    /// Stages what `keeps` leaves of each row of a tile's accounts. All of that waits.
+    #[inline(always)]
+    pub fn keep<V: Vector>(
+        &mut self,
+        window: Window,
+        mut keeps: impl FnMut(&mut Scratch, usize, Balance<V>) -> Balance<V>,
+    ) {
+        let Self { run, accounts, .. } = *self;
+        let (scratch, mut staged) = (&mut *self.scratch, self.staged.reborrow());
+        let (read, staged) = V::call(inlined!(move || {
+            let (mut read, mut written) = (Totals::new(), Totals::new());
+            for row in 0..window.height {
+                let old = accounts.row(window, row);
+                let new = keeps(scratch, row, old);
+                read.add(old);
+                written.add(new);
+                staged.write(window, row, new);
+            }
+            (
+                read.finish(run, window, accounts.residual),
+                written.finish(run, window, staged.residual),
+            )
+        }));
+        self.note(read, staged);
+        self.outcome.measure.waiting_energy += staged.residual_energy;
     }
 
     /// Stages a tile's accounts as they are.
     #[inline(always)]
     pub fn wait<V: Vector>(&mut self, window: Window) {
-        self.read_accounts::<V>(window);
-        self.outcome.measure.waiting_energy += self.stage_accounts::<V>(window);
+        self.keep::<V>(window, inlined!(|_: &mut Scratch, _, balance| balance));
     }
 
     /// What the `next` tile will read, if there is one.
     #[inline(always)]
-    pub fn ahead(&self, window: Window, next: Option<Window>) -> Ahead<3> {
+    pub fn ahead(&self, window: Window, next: Option<Window>) -> Ahead {
         let (rows, next) = next.map_or((0, window), |next| (next.height, next));
-        let gradient = (self.gradient.dtype, self.gradient.bytes, next);
+        let gradient = (self.gradient.dtype.size(), self.gradient.bytes, next);
         let Accounts { residual, recent } = self.accounts;
-        Ahead::new([gradient, (Float32, residual, next), (Bfloat16, recent, next.packed())], rows)
+        Ahead::new([gradient, (size_of::<f32>(), residual, next), (1, recent, next.packed())], rows)
     }
 
     /// `None` if any value was not finite. All such values end up in the residual.
     pub fn finish(self) -> Option<Outcome> {
         self.outcome.measure.residual_energy.is_finite().then_some(self.outcome)
     }
-}
-
-/// Adds `values` to a row of `tile`.
-#[inline(always)]
-pub fn add_to<V: Vector>(tile: &mut Tile, row: usize, values: Row<V>) {
-    let mut sums = get::<V>(tile, row);
-    unrolled!(|i| sums[i] = sums[i].add(values[i]));
-    set(tile, row, sums);
 }

@@ -121,7 +121,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             }
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
-            transcript.extend(bytemuck::cast_slice::<u16, u8>(&staged_recent));
+            transcript.extend(&staged_recent);
             accounts[worker] = (staged.to_vec(), staged_recent);
             received = Some((sender, extra_bits, messages));
         }
@@ -157,12 +157,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xe447_2074_aaa7_2072),
-        (2, 0xd3b8_31eb_9b85_c522),
-        (3, 0x9633_6e66_5c39_b2a5),
-        (4, 0xd762_8669_5801_11c8),
-        (8, 0x85b4_f6b5_a039_916d),
-        (32, 0xc8c9_f7ce_6d2c_23cc),
+        (1, 0xca53_e6ba_ff86_294d),
+        (2, 0x8ca1_3201_69a3_1b7a),
+        (3, 0x37db_ca45_b0df_4e6a),
+        (4, 0x8224_24bd_762f_f32e),
+        (8, 0x6320_9cef_6483_dadb),
+        (32, 0xcace_4319_3576_724e),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x3ae8_eace_afe1_4ad8, "{found:x}");
+    assert!(found == 0x93c2_4a22_c298_8207, "{found:x}");
 }
 
 #[test]

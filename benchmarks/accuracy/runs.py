@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from ringsum.core.widths import TRAINING_TUNING
+from ringsum.core.widths import DEFAULT_COMPRESSION, TRAINING_TUNING, wider_tensors
 
 from . import corpora, leads, model
 from .baselines import Float16, Float32, PowerSgd
@@ -128,8 +128,8 @@ def _trainer(
             summer = PowerSgd(shapes, run.workers, POWERSGD_COMPRESSION, run.seed)
         case _:
             narrow = {f"+{name}": shape for name, shape in shapes.items() if run.late_share}
-            settings = _settings(run, shapes)
-            settings["tensor_bits"] |= dict.fromkeys(narrow, 1)
+            settings, wider = _settings(run, shapes), wider_tensors(shapes, DEFAULT_COMPRESSION)
+            settings["tensor_bits"] |= {name: wider.get(name[1:], 2) - 1 for name in narrow}
             summer = stack.enter_context(Members(shapes | narrow, run.workers, **settings))
             if run.interrupted_by:
                 summer = Interrupted(summer, run.interrupted_by, run.steps)

@@ -99,13 +99,18 @@ class DataParallel:
 
     def _sum_in_two_parts(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
         """As a `Job` with `two_rounds=True` does. Of four micro-batches, the third is late for the
-        first layers, which make up the `late_share`, and the fourth for all."""
+        largest tensors, as far as the `late_share` allows, and the fourth for all."""
         early, late = np.split(rows, 2, 1)
         size, means = len(batch[0]) // 4, np.empty((3, *early.shape), np.float32)
         parts = zip(*(np.split(each, [2 * size, 3 * size]) for each in batch), strict=True)
         for part, its_means in zip(parts, means, strict=True):
             self._compute(part, its_means, 1)
-        is_late = np.arange(early.shape[1]) < (4 * self._late_share - 1) * early.shape[1]
+        sizes = {name: each.size for name, each in self.weights.items()}
+        room, first = (4 * self._late_share - 1) * early.shape[1], set()
+        for name in sorted(sizes, key=lambda name: -sizes[name]):
+            if (room := room - sizes[name]) >= 0:
+                first.add(name)
+        is_late = np.repeat([name in first for name in sizes], [*sizes.values()])
         early[:] = means[0] / 2 + means[1] * ~is_late / 4
         late[:] = means[2] / 4 + means[1] * is_late / 4
         return self.summer.sum().reshape(2, -1).sum(0) / len(rows)

@@ -137,13 +137,14 @@ def test_the_early_half_travels_before_the_last_batch_is_computed(launch, enviro
                 self.sent = ring.bytes_sent
             elif self.losses % 4 == 0:
                 is_late = [each.grad is not None for each in self.model.parameters()]
-                assert is_late == [True] * 2 + [False] * 4, "only the first layer has a late batch"
+                assert is_late == [True, True, False, True, True, True], "most values have none"
                 until(lambda: ring.bytes_sent - self.sent > early_bytes / 2)
             self.record("widths", **ring.tensor_bits)
             return super().loss(items)
 
     widths = launch(Waiting, 2, **environment).ends().events("widths")[0]
     assert (widths["2:1.weight"], widths["+2:1.weight"]) == (2, 1)
+    assert widths["+3:1.bias"] == widths["3:1.bias"] - 1
 
 
 class Compressed(Halved):

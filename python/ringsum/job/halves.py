@@ -5,25 +5,23 @@ so that the last backward pass can hide it. Both are sums in one round with one 
 worker may part each gradient anywhere. journal/two-parts-in-one-round.md has the measurements.
 """
 
-from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from itertools import accumulate
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from ringsum.core.settings import resolve_width
+from ringsum.core.widths import wider_tensors
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.exchange import LATE, LATE_MARK, Exchange
 from ringsum.torch.sparse import tables_of
-from ringsum.torch.widths import widths_of
 
 _FIRST_SHARE = 0.25
 """Of the model. Its early half fills the wire during a forward pass, so that the others can take
-one more batch at their full width."""
+one more batch at their full width. It is the largest tensors, which mind noise least."""
 
 
 class Halves:
@@ -44,7 +42,10 @@ class Halves:
     ) -> tuple[dict[str, nn.Parameter], dict[str, Any]]:
         """Returns the parameters and settings for the ring. What travels whole does so once."""
         tables = tables_of(model, {parameter: name for name, parameter in parameters.items()})
-        widths = widths_of(parameters, settings, resolve_width(settings)[0])
+        job_bits, compression = resolve_width(settings)
+        shapes = {name: tuple(parameter.shape) for name, parameter in parameters.items()}
+        wider = wider_tensors(shapes, compression) if compression else {}
+        given = {**wider, **(settings.get("tensor_bits") or {})}
         summed, twins, bits = {}, {}, dict(settings.get("tensor_bits") or {})
         for name, parameter in parameters.items():
             if parameter in tables or name in settings["exact"]:
@@ -54,14 +55,18 @@ class Halves:
             twins[name] = self._twins[parameter] = twin = nn.Parameter(parameter.detach())
             if (dtype := private.dtype_of_gradient(parameter)) != parameter.dtype:
                 twin.grad_dtype = dtype
-            bits[LATE + name] = 32 if widths[parameter] == 32 else max(1, widths[parameter] - 1)
-        ends = [0, *accumulate(parameter.numel() for parameter in self._twins)]
-        self._first = [*self._twins][: bisect_right(ends, _FIRST_SHARE * ends[-1]) - 1]
+            width = given.get(name, job_bits)
+            bits[LATE + name] = 32 if width == 32 else max(1, width - 1)
+        room = _FIRST_SHARE * sum(parameter.numel() for parameter in self._twins)
+        fitting = [parameter for parameter in self._twins if parameter.numel() <= room]
+        for parameter in sorted(fitting, key=lambda each: -each.numel()):
+            if (room := room - parameter.numel()) >= 0:
+                self._first.append(parameter)
         self._hooks = GradientHooks(self._twins, self._on_gradient)
         return summed | twins, {**settings, "tensor_bits": bits}
 
     def begin(self, exchange: Exchange) -> None:
-        """Between two passes. It hands in the first layers, which the next would reach last."""
+        """Between two passes. It hands in the first share."""
         self._due = dict(self._twins)
         if self._due:
             exchange.add_early([*map(self._set_aside, reversed(self._first))])

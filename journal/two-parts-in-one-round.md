@@ -11,7 +11,8 @@ A micro-batch has a forward pass of 0.125 s and a backward pass of 0.25. The sum
 |---|--:|--:|
 | One sum | 0.23 s | 86.7% |
 | Three batches early, and the last at a bit fewer | 0.145 | 91% |
-| **Two batches early, and two at a bit fewer** | 0.04 | 97% |
+| Two batches early, and two at a bit fewer | 0.04 | 97% |
+| **Two early for a quarter of the model, and three for the rest** | 0.04 | 97% |
 | The allgather and the update overlap the next forward pass | 0.105 | 93% |
 | The last two batches share one backward pass | 0 | It needs twice the activations, which is what micro-batches avoid. |
 
@@ -36,15 +37,33 @@ The protocol, the codec, the ledger and the notes are unchanged. A step commits 
 A worker that stalls in the second half has already sent the first, so the attempt restarts, where it would only have been skipped.
 The codec's work matters most: at full size `ringsum plan` finds that eight cores limit even one sum, and it then says that two rounds do not pay.
 
-`carry` is removed, with 330 lines. Its accuracy study stays, as the baseline.
+`carry` is removed. Its accuracy study stays, as the baseline.
 
 ## Accuracy
 
-`python -m benchmarks.accuracy two-rounds`: the small speech model with AdamW at its tuned rate, seeds 101 to 105. The figure is the validation loss above the same seed's in float32.
+The small speech model with AdamW at its tuned rate, on seeds 101 to 105, with the codec of c3d75582. The figure is the validation loss above the same seed's in float32, in percent. `python -m benchmarks.accuracy two-rounds` runs the first row and the last.
 
-| | 8 workers |
-|---|--:|
-| one sum, at 16x | -0.02% (-0.15 to +0.13) |
-| half of each step at 1 bit | +0.07% (-0.04 to +0.24) |
-| a quarter at 1 bit, one seed | -0.08% |
-| `carry`, with the earlier codec | +0.64% above one sum |
+| of four batches, the late part has | 8 workers | 32 workers | each seed, on 32 |
+|---|--:|--:|---|
+| nothing: one sum at 16x | -0.02 | -0.01 | -0.06, -0.12, 0.08, -0.07, 0.11 |
+| two | 0.07 | 0.17 | 0.27, 0.18, none, 0.08, none |
+| one, which exposes 0.145 s | -0.08, one seed | 0.04 | 0.07, 0.03, 0.03, none, none |
+| one, but two for the first quarter of the layers | | 0.20 | 0.17, 0.09, 0.24, 0.10, 0.38 |
+| **one, but two for the largest tensors; small tensors keep their extra bit** | | 0.12 | 0.11, 0.01, 0.22, 0.00, 0.24 |
+
+`carry` cost 0.64 above one sum, with the earlier codec.
+
+- **Eight workers misled us.** Their hops all go straight to the owner, and half a step at 1 bit seemed free. Trees of 32 quantize several times at that width.
+- **The split need not be the same for all tensors.** The wire must be busy from 0.75 s, but only a quarter of the model fills it until the third backward pass. Hooks hand in the rest during that pass, with three batches.
+- **Which quarter matters.** The first layers suit the wire best, since the third pass reaches them last. But they gained little: 0.12 for 0.17 on the three seeds that both rows have. The last row made two changes at once, and they were not measured apart.
+  In this model only one matrix fits the quarter, so 14% of the values have two late batches. A large model has the whole quarter, and may lose a little more.
+
+So it is within the goal of 0.3%, and not free. The same seeds chose the rule and measured it. No recognizer was trained, and no ring above 32.
+
+## Overlapping the next forward pass
+
+A forward pass needs the first layer first, whose gradient comes last. To use its 0.125 s in full, all of the reduce-scatter must run in the backward pass, and the allgather after it in the layers' order.
+Each layer is then updated before the others' sums exist. That breaks three things: `update()` is one function of the script's, clipping needs the whole norm, and a commit needs every member to hold the whole result.
+
+We built what needs no change to the protocol (776f3b60, since reverted): the last fifth of the layers has a ring of its own, whose sum travels during the next forward pass. Its floor is 0.18 s.
+In NumPy on 8 workers, in one run each on a busy machine, it took goodput from 88.5% to 90.9%. It keeps 16x, but no speech recipe that clips could use it, so it was left.

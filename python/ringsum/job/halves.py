@@ -59,9 +59,9 @@ class Halves:
             bits[LATE + name] = 32 if width == 32 else max(1, width - 1)
         room = _FIRST_SHARE * sum(parameter.numel() for parameter in self._twins)
         fitting = [parameter for parameter in self._twins if parameter.numel() <= room]
-        for parameter in sorted(fitting, key=lambda each: -each.numel()):
-            if (room := room - parameter.numel()) >= 0:
-                self._first.append(parameter)
+        for each in sorted(fitting, key=lambda each: -each.numel()):
+            if (room := room - each.numel()) >= 0:
+                self._first.append(each)
         self._hooks = GradientHooks(self._twins, self._on_gradient)
         return summed | twins, {**settings, "tensor_bits": bits}
 

@@ -71,6 +71,9 @@ def test_a_script_ends_as_an_unbroken_run_does(tmp_path, code):
             assert np.corrcoef(result.ravel(), unbroken[rank].ravel())[0, 1] > 0.98
         elif "note=" in code:  # It runs until the killed worker is back to stop it.
             assert result == killed[0] >= unbroken[rank]
+        elif "request_owed_round" in code:
+            assert np.array_equal(result, killed[0])
+            assert result.mean() == pytest.approx(1 - 0.9**6, abs=0.005), "six steps of a tenth"
         elif "state=[" in code:  # Fewer workers round otherwise.
             assert np.array_equal(result, killed[0])
             assert result.mean() == pytest.approx(-0.1, abs=0.005), "ten steps of 0.01"

@@ -24,7 +24,7 @@ I had guessed that tiny *sizes* were at fault too. Gradients of 1e-44 were repor
 It costs two vector operations for 16 values, and 1 KB in a vote. I first sent that in every step, which took small models from 15.3x to 14.7x.
 Now votes have it only in a flush, or if the result's scales put its noise on under 1,000 values. Every member sees that as it decodes.
 
-On a real ring of 8, over 150 steps, this is the factor by which the report is off:
+On a real ring of 8, with the tree and rotation of that day, over 150 steps, this is the factor by which the report is off:
 
 | gradient | median | 90% | most |
 |---|--:|--:|--:|
@@ -32,5 +32,6 @@ On a real ring of 8, over 150 steps, this is the factor by which the report is o
 | one value of 1e4 among 16,384 | 1.02 | 1.12 | 1.42 |
 | one value, and zeros | 1.00 | 1.00 | 1.00 |
 
+With three-level leaves the loud value's noise lies along its column. A sketch in which that column's values met in pairs was then off by 1.4 in a tenth of the steps, so now they never meet.
 The worst case is an error that lies in a few hundred values, where either estimate has a deviation of about 12%.
 The figures of single tensors in `report.worst` still come from energies alone.

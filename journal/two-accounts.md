@@ -106,6 +106,8 @@ Separate rotations make errors unrelated. They rule out adding children while th
 
 ## Speed
 
+[The hop has since been rewritten](a-hop-in-shorts.md), with another rotation and `recent` in a byte.
+
 `cargo run --release -p ringsum-codec --example speed -- values=1e8` gives core-ns a value, with one child. These are medians of three alternating runs on an idle EPYC that has only AVX2.
 
 | gradient | encode, before | now | decode, before | now |

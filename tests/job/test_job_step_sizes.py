@@ -74,7 +74,8 @@ class ClockedReplicas(Clocked, OnReplicas):
 def test_survivors_take_a_dead_workers_share_of_each_step(launch, kind):
     faults = [("w0", "loss", 3, SIGKILL)]
     way = {"micro_batches": 1, "way": {"batches_per_step": 7}, "steps": 24, "epochs": None}
-    crew = launch(variant(Script, data=data_of(kind), faults=faults, **way)).ends(-SIGKILL, 0, 0)
+    script = variant(Script, data=data_of(kind), faults=faults, options=REPEATABLE, **way)
+    crew = launch(script).ends(-SIGKILL, 0, 0)
     check_each_item_once(crew)
     check_against_plain_pytorch(crew)
     assert 7 * 22 <= sum(sizes(crew)) <= 7 * 24
@@ -151,7 +152,7 @@ def test_the_total_weight_is_that_of_the_finished_steps_and_outlasts_a_resume(la
         Script.update(self)
 
     for steps in 3, 6:
-        crew = launch(variant(Script, update=update, steps=steps), 2).ends()
+        crew = launch(variant(Script, update=update, steps=steps, options=REPEATABLE), 2).ends()
     events = [each for each in crew.events("weight") if each["worker"] == "w0"]
     weights = [each["weight"] for each in events]
     assert [each["total"] for each in events] == [sum(weights[:step]) for step in range(6)]

@@ -56,3 +56,13 @@ def test_a_folder_that_was_saved_under_carry_resumes_with_each_batch_once(tmp_pa
     shutil.copytree(RELEASED / "carried", tmp_path / "carried")
     command = [sys.executable, RELEASED / "carried.py", way]
     assert json.loads(subprocess.check_output(command, cwd=tmp_path)) == [True, [1] * 60]
+
+
+@pytest.mark.parametrize(
+    "way", [{"micro_batches": 3}, {"batches_per_step": 5}, {"step_seconds": 0.01}], ids=str
+)
+def test_buckets_of_the_last_release_finish_their_epoch_with_each_batch_once(tmp_path, way):
+    shutil.copytree(RELEASED / "paused-durations", tmp_path / "exp")
+    command = [sys.executable, RELEASED / "paused_durations.py", json.dumps(way)]
+    ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    assert json.loads(ended.stdout) == {"first step": 2, "counts": [2]}

@@ -15,7 +15,7 @@ from ringsum.launch.roster import Report, Roster
 
 AGENTS_A_BUCKET = 32
 """With a key for each agent, nobody could list them. With one for all, their writes would clash."""
-FORM = 5
+_FORM = 5
 """Raise it when a roster or a report changes, since an agent fails on one that it cannot read."""
 
 
@@ -28,7 +28,7 @@ class Board:
             self._store = _core.Store(url, self.secret)
         except ValueError as error:
             raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
-        self._key = self.key_of(FORM)
+        self._key = self.key_of(_FORM)
         self._version: int | None = None
         self._roster: Roster | None = None
 
@@ -65,7 +65,15 @@ class Board:
         return version, json.loads(zlib.decompress(value)) if value else {}
 
     def write(self, key: str, version: int, fields: dict[str, Any]) -> bool:
-        return self._store.swap(key, version, zlib.compress(json.dumps(fields).encode()))
+        return self._store.swap(key, version, _packed(fields))
+
+    def write_in_clear(self, key: str, version: int, fields: dict[str, Any]) -> bool:
+        """For the agents of earlier releases, which decrypt nothing."""
+        return self._store.swap_in_clear(key, version, _packed(fields))
+
+
+def _packed(fields: dict[str, Any]) -> bytes:
+    return zlib.compress(json.dumps(fields).encode())
 
 
 def bucket_of(key: str, agent: str, buckets: int) -> str:

@@ -191,3 +191,15 @@ fn the_step_after_a_step_timeout_does_not_cost_another() {
         assert_eq!(sweep(seed..seed + 1, None, 1, 1).1, []);
     }
 }
+
+/// Each member of a short ring holds an old snapshot that the other cannot speak for.
+#[test]
+fn a_joiner_does_not_go_to_and_fro_between_two_old_snapshots() {
+    assert_eq!(sweep(21475040500..21475040501, None, 1, 1).1, []);
+}
+
+/// Its time to stay ends just after a commit, and the next view voids the count of leavers.
+#[test]
+fn a_leaver_that_is_still_needed_when_its_stay_ends_asks_for_its_flush() {
+    assert_eq!(sweep(21475049335..21475049336, None, 1, 1).1, []);
+}

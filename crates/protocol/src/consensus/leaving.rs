@@ -210,7 +210,7 @@ impl Consensus {
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         self.tick_farewell(now);
         self.ask_whether_job_is_over(now);
-        self.stay.until.take_if(|until| now >= *until);
+        self.end_stay(now);
         self.cast_withheld_vote(now);
         if self.is_needed() || self.may_be_the_last() {
             return;

@@ -55,6 +55,14 @@ impl Consensus {
         self.stay.way_out = (self.stay.is_counted && !self.is_needed()).then_some(way);
     }
 
+    /// If we are still needed when our time has come, a later view must not make us forget that.
+    pub(super) fn end_stay(&mut self, now: Duration) {
+        let is_over = self.stay.until.take_if(|until| now >= *until).is_some();
+        if is_over && self.stay.is_counted && self.are_too_few(self.stayers()) {
+            self.stay.way_out = Some(WayOut::Flush);
+        }
+    }
+
     pub(super) fn do_enough_stay(&self) -> bool {
         self.stayers() >= self.view.quorum.floor()
     }

@@ -33,6 +33,8 @@ pub struct Joiner {
     doubts: Doubts,
     /// The last snapshot's. A script's rollback may make the members differ once, but not twice.
     verdict: Option<Verdict>,
+    /// Of the last snapshot that too few members could speak for.
+    unproven_round: u64,
     /// The last time that anything moved.
     pub progressed: Duration,
     has_had_offer: bool,
@@ -61,6 +63,7 @@ impl Joiner {
             failures: 0,
             doubts: Doubts::default(),
             verdict: None,
+            unproven_round: 0,
             progressed: now,
             has_had_offer: false,
             patience: Duration::ZERO,
@@ -108,7 +111,10 @@ impl Joiner {
 
     /// Nothing is fetched unless the caller `is_present`, since only it can write the chunks.
     pub fn tick(&mut self, is_present: bool, context: &Context, outbox: &mut Outbox) {
-        self.wish.not_before = context.wanted.unwrap_or(self.wish.not_before);
+        // Two sponsors may each hold an old snapshot that the other cannot speak for. A member is at
+        // most a round behind, so none is ruled out by this.
+        let since_unproven = self.unproven_round.saturating_sub(1);
+        self.wish.not_before = context.wanted.unwrap_or(self.wish.not_before).max(since_unproven);
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.tick(context, outbox);
             if let (Some(false), None, Some(manifest)) =
@@ -167,6 +173,9 @@ impl Joiner {
             return;
         }
         self.wish.avoid = Some(download.manifest.id);
+        if download.verdict == Some(Verdict::Unproven) {
+            self.unproven_round = download.manifest.round();
+        }
         let is_again = std::mem::replace(&mut self.verdict, download.verdict) == self.verdict;
         match self.verdict {
             Some(Verdict::Tied) if is_again => outbox.push(Output::NoMajority),

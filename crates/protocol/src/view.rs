@@ -29,6 +29,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// How many halls' walls lie between the two. It is zero within one hall, and without halls.
+    pub(crate) fn halls_from(&self, other: &Self) -> usize {
+        ringsum_plan::distance(&self.rack, &other.rack).saturating_sub(1)
+    }
+
     /// Sorts workers as their script counts them, so that the least is its rank 0.
     pub fn seniority(&self) -> (i64, usize, &str) {
         (self.number.unwrap_or(i64::MAX), self.name.len(), &self.name)

@@ -57,6 +57,17 @@ fn a_rack_that_restarts_takes_little_more_than_one_copy_through_its_uplink() {
     assert!(figures.busiest_uplink_bytes < 2 * scenario.state_bytes(1), "{figures:?}");
 }
 
+#[test]
+fn a_rack_that_restarts_fetches_nothing_from_another_hall() {
+    for halls in [2, 3] {
+        let faults = vec![Fault::RestartRack];
+        let scenario = Scenario { faults, halls, ..Scenario::reference(192) };
+        let figures = run(scenario.clone(), 0, Trace::Off);
+        assert!(figures.recovery < 2 * scenario.copy_time(1), "{figures:?}");
+        assert_eq!(figures.bytes_between_halls, 0);
+    }
+}
+
 /// Members that have waited 2 s for a step let a joiner read their models in place.
 #[test]
 fn a_joiner_fetches_the_model_only_once_however_long_the_steps_take() {

@@ -378,7 +378,7 @@ impl Sources<'_> {
         let mut first = ranks[..sharding.copies(view)].to_vec();
         first.sort_by_cached_key(|&rank| {
             let draw = fingerprint([me.incarnation.0, round, shard as u64, rank as u64]);
-            (peer(rank).address.ip() != me.address.ip(), draw)
+            (peer(rank).address.ip() != me.address.ip(), me.halls_from(peer(rank)), draw)
         });
         first.truncate(RANDOM_HOLDERS_TRIED);
         ranks.retain(|rank| !first.contains(rank));

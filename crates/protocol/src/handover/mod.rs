@@ -11,13 +11,14 @@ mod fetching;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use ringsum_plan::hall_of;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::fetching::Fetching;
-use crate::view::{Absentee, Incarnation, Member, Position, Reason, View};
+use crate::view::{Absentee, Incarnation, Member, Peer, Position, Reason, View};
 
-/// A rack with fewer members shares its leavers' residuals with the whole ring.
+/// A rack with fewer members shares its leavers' residuals with its hall, and such a hall with all.
 const LEAST_HEIRS_IN_A_RACK: usize = 4;
 /// An answer has about this many bytes at least, unless the heir wants no more, and at most.
 const LEAST_ANSWER_BYTES: usize = 256 << 10;
@@ -139,6 +140,15 @@ impl View {
         if heirs.len() < needed.max(LEAST_HEIRS_IN_A_RACK) {
             let is_any_fast = self.members.iter().any(|member| !member.slow);
             heirs = self.members.iter().filter(|member| member.slow != is_any_fast).collect();
+            if let Some(hall) = hall_of(rack) {
+                let is_in_hall = |peer: &Peer| hall_of(&peer.rack) == Some(hall);
+                let needed = self.leavers().filter(|it| is_in_hall(&it.worker)).count();
+                let near =
+                    Vec::from_iter(heirs.iter().copied().filter(|it| is_in_hall(&it.worker)));
+                if near.len() >= needed.max(LEAST_HEIRS_IN_A_RACK) {
+                    heirs = near;
+                }
+            }
         }
         let claim = |part: usize, heir: &Member| {
             let words = [leaver.worker.incarnation.0, part as u64, heir.worker.incarnation.0];
@@ -189,6 +199,18 @@ mod tests {
             let others = &shares[rack_size as usize - 1..];
             assert_eq!(others.iter().all(|&it| it == Parts::NONE), is_kept_in_the_rack);
         }
+    }
+
+    #[test]
+    fn a_small_racks_leaver_has_its_heirs_in_its_hall() {
+        let mut view = view(3);
+        view.absent[0].worker.rack.insert_str(0, "a/");
+        for (rank, member) in view.members.iter_mut().enumerate() {
+            member.worker.rack.insert_str(0, if rank < 11 { "a/" } else { "b/" });
+        }
+        let counts = Vec::from_iter(shares(&view).into_iter().map(Parts::count));
+        assert_eq!(counts[..11].iter().sum::<usize>(), Parts::COUNT);
+        assert!(counts[2..11].iter().sum::<usize>() > 0 && counts[11..] == [0; 12]);
     }
 
     #[test]

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::layout::Slices;
 use super::message::{
     Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Response, Wish, hash,
 };
@@ -445,7 +444,9 @@ impl Donor {
             true => Effort::Census,
             false => Effort::Slices,
         };
-        let slices = Slices::new(chunks, view.members.len(), outline.position.round);
+        let manifest =
+            Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
+        let slices = manifest.slices().expect("the members hold it");
         let rank = view.rank_of(context.me.incarnation);
         let [own, mut spare] = rank.map(|rank| slices.chunks_of(rank)).unwrap_or_default();
         let mut to_hash = Vec::new();
@@ -461,8 +462,6 @@ impl Donor {
         if is_census {
             to_hash = (0..chunks.count()).collect();
         }
-        let manifest =
-            Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
         self.snapshots.push(Snapshot::new(manifest, effort, [own, spare], to_hash, context.now));
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::layout::{Slices, TwoTrees};
+use super::layout::TwoTrees;
 use super::message::{
     Chunk, Effort, Holders, Manifest, Progress, Request, Response, Unreachable, hash,
 };
@@ -81,12 +81,13 @@ impl Download {
         let known = known.chain(view.absent.iter().map(|absentee| &absentee.worker));
         let known = BTreeMap::from_iter(known.map(|peer| (peer.incarnation, peer)));
         let members: Vec<Option<Peer>> = match &manifest.holders {
-            Holders::Members(all) => all.iter().map(|m| known.get(m).copied().cloned()).collect(),
+            Holders::Members { members: all, .. } => {
+                all.iter().map(|m| known.get(m).copied().cloned()).collect()
+            }
             Holders::Sponsor | Holders::Founders => Vec::new(),
         };
         let count = manifest.outline.chunks().count();
-        let witnesses = (!members.is_empty()).then(|| {
-            let slices = Slices::new(manifest.outline.chunks(), members.len(), manifest.round());
+        let witnesses = manifest.slices().map(|slices| {
             let holders =
                 BTreeSet::from_iter((0..slices.count()).flat_map(|it| slices.holders(it)));
             let mut ranks = Vec::from_iter(0..members.len());
@@ -166,15 +167,14 @@ impl Download {
         }
     }
 
-    fn holders(&self, index: usize) -> Vec<&Peer> {
+    /// Each with how many halls away it is. The sponsor may lack the chunk, and so is never nearer.
+    fn holders(&self, index: usize, me: &Peer) -> Vec<(&Peer, usize)> {
         let Route::Donors { sponsor, .. } = &self.route else { return Vec::new() };
-        if self.members.is_empty() {
-            return vec![sponsor];
-        }
-        let chunks = self.manifest.outline.chunks();
-        let slices = Slices::new(chunks, self.members.len(), self.manifest.round());
-        let holders = slices.holders(index).into_iter().flat_map(|rank| &self.members[rank]);
-        holders.chain([&**sponsor]).collect()
+        let ranks = self.manifest.slices().into_iter().flat_map(|slices| slices.holders(index));
+        let holders = ranks.flat_map(|rank| &self.members[rank]);
+        let mut holders = Vec::from_iter(holders.map(|holder| (holder, me.halls_from(holder))));
+        holders.push((sponsor, holders.iter().map(|it| it.1).max().unwrap_or(0)));
+        holders
     }
 
     fn choose(&self, index: usize, context: &Context) -> Choice<'_> {
@@ -197,20 +197,21 @@ impl Download {
         let source = match relay {
             Some(relay) => Some(relay).filter(is_awake),
             None => {
-                let mut holders = self.holders(index);
-                holders.retain(may_have);
+                let mut holders = self.holders(index, me);
+                holders.retain(|(holder, _)| may_have(holder));
                 if holders.is_empty() {
                     return Choice::Nobody;
                 }
-                holders.sort_by_key(|&&Peer { incarnation: it, .. }| {
+                holders.sort_by_key(|&(&Peer { incarnation: it, .. }, halls_away)| {
                     (
                         sources.is_silent(it),
                         sources.has_stalled(it),
+                        halls_away,
                         !self.spoken.contains(&it),
                         self.doubts.outvoted.contains(&it),
                     )
                 });
-                holders.into_iter().find(is_awake)
+                holders.into_iter().map(|(holder, _)| holder).find(is_awake)
             }
         };
         source

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::layout::Chunks;
+use super::layout::{Chunks, MOST_HALLS, Slices, large_halls};
 use crate::view::{Incarnation, Peer, Position, RingId, View};
 
 /// Nothing is allocated on the word of a larger size.
@@ -72,15 +72,24 @@ pub struct Manifest {
 pub enum Holders {
     /// The member that offers it has it all.
     Sponsor,
-    /// Each of these, in the order of their ranks, has its slice and the spare of another.
-    Members(Arc<[Incarnation]>),
+    /// Each of these, in the order of their ranks, has its slice and the spare of another. If there
+    /// are `halls`, which are ranges of ranks, the members of each have a whole copy between them.
+    Members { members: Arc<[Incarnation]>, halls: Vec<Range<usize>> },
     /// It is the first model, which the job's first members pass on to one another.
     Founders,
 }
 
 impl Holders {
     pub(super) fn members_of(view: &View) -> Self {
-        Self::Members(view.members.iter().map(|member| member.worker.incarnation).collect())
+        let workers = || view.members.iter().map(|member| &member.worker);
+        let halls = large_halls(&Vec::from_iter(workers().map(|it| it.rack.as_str())));
+        Self::Members { members: workers().map(|it| it.incarnation).collect(), halls }
+    }
+
+    fn is_sound(&self) -> bool {
+        let Self::Members { members, halls } = self else { return true };
+        let fits = |hall: &Range<usize>| !hall.is_empty() && hall.end <= members.len();
+        !members.is_empty() && halls.len() <= MOST_HALLS && halls.iter().all(fits)
     }
 }
 
@@ -95,7 +104,13 @@ impl Manifest {
         let Self { outline, holders, .. } = self;
         outline.digest == outline.compute_digest()
             && outline.total_bytes <= LARGEST_STATE_BYTES
-            && !matches!(holders, Holders::Members(members) if members.is_empty())
+            && holders.is_sound()
+    }
+
+    /// `None` unless the members hold it in slices.
+    pub(super) fn slices(&self) -> Option<Slices<'_>> {
+        let Holders::Members { members, halls } = &self.holders else { return None };
+        Some(Slices::new(self.outline.chunks(), members.len(), halls, self.round()))
     }
 
     pub(super) fn round(&self) -> u64 {

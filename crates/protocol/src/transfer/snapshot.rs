@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Task;
 use super::layout::Slices;
-use super::message::{Chunk, Effort, Holders, Manifest, Wish};
+use super::message::{Chunk, Effort, Manifest, Wish};
 
 /// A state of up to this size is kept whole by every member, and is not worth relaying.
 pub const SMALL_STATE_BYTES: u64 = 1 << 20;
@@ -62,12 +62,8 @@ impl Snapshot {
     }
 
     pub fn has_few_donors(&self) -> bool {
-        let Manifest { outline, holders, .. } = &self.manifest;
-        let donors = match holders {
-            Holders::Sponsor | Holders::Founders => 1,
-            Holders::Members(members) => Slices::new(outline.chunks(), members.len(), 0).count(),
-        };
-        donors < YIELD_BELOW_DONORS && outline.total_bytes > SMALL_STATE_BYTES
+        let donors = self.manifest.slices().map_or(1, Slices::count);
+        donors < YIELD_BELOW_DONORS && self.manifest.outline.total_bytes > SMALL_STATE_BYTES
     }
 
     pub fn held_bytes(&self) -> u64 {

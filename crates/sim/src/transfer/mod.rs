@@ -11,6 +11,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ringsum_plan::distance;
 use ringsum_protocol::transfer::{Chunks, Request, Response, TICK, Unreachable};
 use ringsum_protocol::{Incarnation, Peer};
 
@@ -37,6 +38,8 @@ pub struct Figures {
     pub most_bytes_held: u64,
     /// Into the rack that received most from other racks, once the job had started.
     pub busiest_uplink_bytes: u64,
+    /// Likewise, from one hall to another.
+    pub bytes_between_halls: u64,
     pub restarted_downloads: u64,
     pub corrupt_chunks: u64,
     pub outvoted: u64,
@@ -194,6 +197,9 @@ impl World {
             let departure = self.now.max(self.links[from][0]);
             arrival = departure.max(self.links[to][1]) + time;
             (self.links[from][0], self.links[to][1]) = (departure + time, arrival);
+            if distance(&call.from.rack, &call.to.rack) > 1 {
+                self.figures.bytes_between_halls += bytes;
+            }
             if call.from.rack != call.to.rack {
                 *self.uplink_bytes.entry(call.from.rack.clone()).or_default() += bytes;
             }

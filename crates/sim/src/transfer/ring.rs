@@ -7,7 +7,7 @@ use ringsum_protocol::transfer::Demand;
 use ringsum_protocol::{Incarnation, Member, Peer, Position, Quorum, View, bootstrap};
 
 use super::worker::{Caller, Worker};
-use super::{Event, World};
+use super::{Event, Scenario, World};
 use crate::checker::promise;
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,12 +32,14 @@ pub struct Ring {
 impl World {
     fn new_peer(&mut self, host: usize) -> Peer {
         self.ring.lives += 1;
+        let Scenario { workers, rack_size, halls, .. } = self.scenario;
+        let rack = host / rack_size;
         Peer {
             name: format!("w{host:04}"),
             host: String::new(),
             machine: 0,
             number: None,
-            rack: format!("r{:04}", host / self.scenario.rack_size),
+            rack: format!("h{}/r{rack:04}", rack * halls / workers.div_ceil(rack_size)),
             address: ([10, 0, (host >> 8) as u8, host as u8], 1).into(),
             incarnation: Incarnation(self.ring.lives * self.workers.len() as u64 + host as u64),
         }

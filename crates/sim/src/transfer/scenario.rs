@@ -9,6 +9,8 @@ pub struct Scenario {
     pub workers: usize,
     pub min_workers: usize,
     pub rack_size: usize,
+    /// The racks are dealt to so many.
+    pub halls: usize,
     /// The weights, which the job starts with. With the optimizer's state they are three times this.
     pub weight_bytes: u64,
     pub link_bytes_per_s: f64,
@@ -67,6 +69,7 @@ impl Scenario {
             workers,
             min_workers: workers / 2 + 1,
             rack_size: 16,
+            halls: 1,
             weight_bytes: 4_800_000_000,
             link_bytes_per_s: 1.25e9,
             compute: Duration::from_millis(1500),
@@ -102,6 +105,7 @@ impl Scenario {
             faults: (0..rng.within(1..=6)).map(|_| rng.one_of(Fault::ALL)).collect(),
             fault_gap: Duration::from_secs(rng.one_of([1, 5, 30])),
             starts_calmly: rng.percent(70),
+            halls: rng.one_of([1, 1, 2, 3]),
             ..reference
         }
     }

@@ -127,7 +127,7 @@ impl Plan {
         let picks = Picks::new(&tree);
         // In a star of 16 racks, even a short chunk too many would unbalance its owner.
         let ends_short = schedule == Schedule::Nested;
-        let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
+        let bounds = chunks::cut(block_count, result_len, bits, picks.periods(), ends_short);
         let extra_bits = bits::extra_bits(&tree, false);
         Self { schedule, bits, extra_bits, reduce, gather, tree, picks, bounds }
     }

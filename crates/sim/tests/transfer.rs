@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ringsum_sim::Trace;
-use ringsum_sim::transfer::{Fault, Figures, Scenario, run, simulate, simulate_flawed};
+use ringsum_sim::transfer::{
+    Fault, Figures, Scenario, run, simulate, simulate_flawed, simulate_in_halls,
+};
 
 #[test]
 fn every_worker_ends_with_the_whole_model_whatever_fails_meanwhile() {
@@ -55,6 +57,12 @@ fn a_rack_that_restarts_takes_little_more_than_one_copy_through_its_uplink() {
     let figures = run(scenario.clone(), 0, Trace::Off);
     assert!(figures.recovery < 2 * scenario.copy_time(1), "{figures:?}");
     assert!(figures.busiest_uplink_bytes < 2 * scenario.state_bytes(1), "{figures:?}");
+}
+
+#[test]
+fn copies_that_halls_keep_survive_the_same_faults_and_flaws() {
+    let runs = Vec::from_iter((0..500).map(|seed| simulate_in_halls(seed, Trace::Off)));
+    assert!(runs.iter().filter(|run| run.outvoted > 0).count() > 50);
 }
 
 #[test]

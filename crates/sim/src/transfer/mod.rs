@@ -97,6 +97,13 @@ pub fn simulate_flawed(seed: u64, trace: Trace) -> Figures {
     run(Scenario::draw_flawed(&mut Rng::new(seed)), seed, trace)
 }
 
+/// The same, with or without flaws, in two or three halls.
+pub fn simulate_in_halls(seed: u64, trace: Trace) -> Figures {
+    let mut rng = Rng::new(seed);
+    let draw = rng.one_of([Scenario::draw, Scenario::draw_flawed]);
+    run(Scenario { halls: rng.within(2..=3), ..draw(&mut rng) }, seed, trace)
+}
+
 pub fn run(scenario: Scenario, seed: u64, trace: Trace) -> Figures {
     let mut world = World {
         rng: Rng::new(!seed),

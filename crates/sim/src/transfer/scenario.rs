@@ -105,7 +105,6 @@ impl Scenario {
             faults: (0..rng.within(1..=6)).map(|_| rng.one_of(Fault::ALL)).collect(),
             fault_gap: Duration::from_secs(rng.one_of([1, 5, 30])),
             starts_calmly: rng.percent(70),
-            halls: rng.one_of([1, 1, 2, 3]),
             ..reference
         }
     }

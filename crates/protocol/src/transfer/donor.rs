@@ -363,6 +363,7 @@ impl Donor {
         call: Option<&Call>,
         context: &Context,
     ) -> Reply {
+        let epoch = context.epoch;
         let is_it = |it: &&Snapshot| it.manifest.round() == round && !it.is_whole();
         // A ring that has stopped since we copied our slice will take no later snapshot.
         let can_hash_all = is_census && context.position.round == round && self.failure.is_none();
@@ -370,7 +371,7 @@ impl Donor {
         if let Some(snapshot) = self.snapshots.iter().find(is_it).filter(will_do) {
             let (id, digests) = (snapshot.manifest.id, &snapshot.digests);
             return match snapshot.is_done() {
-                true => Reply::Now(Response::Digests { id, digests: digests.clone() }),
+                true => Reply::Now(Response::Digests { id, digests: digests.clone(), epoch }),
                 false => Reply::Later(Response::NotYet),
             };
         }
@@ -385,9 +386,11 @@ impl Donor {
             _ if self.failure.is_some() => Reply::Now(Response::Lacking),
             (None, _) => Reply::Describe,
             (Some(outline), None) => Reply::Digest(outline.clone()),
-            (Some(outline), Some(digests)) => {
-                Reply::Now(Response::Digests { id: outline.digest(), digests: digests.clone() })
-            }
+            (Some(outline), Some(digests)) => Reply::Now(Response::Digests {
+                id: outline.digest(),
+                digests: digests.clone(),
+                epoch,
+            }),
         }
     }
 
@@ -536,6 +539,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked: true,
+            epoch: Some(0),
             is_leaving: false,
             now,
         };

@@ -211,6 +211,8 @@ pub enum Response {
     Digests {
         id: u64,
         digests: BTreeMap<usize, u64>,
+        /// As in [`Context::epoch`](super::Context::epoch).
+        epoch: Option<u64>,
     },
     /// It is on its way, so ask again.
     NotYet,

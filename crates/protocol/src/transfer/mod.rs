@@ -67,6 +67,9 @@ pub struct Context<'a> {
     pub is_exchanging: bool,
     /// The ring cannot go on as it is.
     pub is_blocked: bool,
+    /// Of the caller's model, counting a load that no round has yet committed. `None` if it cannot
+    /// be read just now.
+    pub epoch: Option<u64>,
     /// The caller has called `leave()`.
     pub is_leaving: bool,
     pub now: Duration,
@@ -642,6 +645,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked,
+            epoch: Some(0),
             is_leaving: false,
             now: Duration::ZERO,
         };

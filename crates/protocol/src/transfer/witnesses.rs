@@ -87,6 +87,8 @@ pub struct Witnesses {
     asked: BTreeSet<u64>,
     sources: Sources,
     outlines: Votes,
+    /// Of those that have spoken.
+    epochs: BTreeSet<Option<u64>>,
     chunks: Vec<Votes>,
     standing: Standing,
     /// How many have spoken for every chunk.
@@ -115,6 +117,7 @@ impl Witnesses {
             asked: BTreeSet::new(),
             sources: Sources::default(),
             outlines: Votes::default(),
+            epochs: BTreeSet::new(),
             chunks: vec![Votes::default(); manifest.outline.chunks().count()],
             standing: Standing::default(),
             thorough: 0,
@@ -150,7 +153,8 @@ impl Witnesses {
         }
         self.sources.note_answer(from.incarnation, &answer, now);
         match answer {
-            Ok(Response::Digests { id, digests }) => {
+            Ok(Response::Digests { id, digests, epoch }) => {
+                self.epochs.insert(epoch);
                 self.heard = now;
                 self.count(from.incarnation, id, &digests);
             }
@@ -198,7 +202,9 @@ impl Witnesses {
         if (has_majority && is_settled) || is_alone {
             return Some(Verdict::Agreed(self.chunks.iter().map(|it| it.leader().0).collect()));
         }
-        if is_final && is_census && (outline_lead == 0 || outline == self.id) {
+        // Some have loaded a checkpoint, and the rest are about to, or to fetch another copy.
+        let is_in_a_rollback = self.epochs.len() > 1 || self.epochs.contains(&None);
+        if is_final && is_census && !is_in_a_rollback && (outline_lead == 0 || outline == self.id) {
             return Some(Verdict::Tied);
         }
         let wait =
@@ -235,6 +241,10 @@ mod tests {
 
     /// The verdict on a state of two chunks, whose members answer in order with these digests.
     fn verdict(answers: &[&[(usize, u64)]]) -> Option<Verdict> {
+        verdict_in_epochs(answers, |_| 0)
+    }
+
+    fn verdict_in_epochs(answers: &[&[(usize, u64)]], epoch: fn(u64) -> u64) -> Option<Verdict> {
         let (view, now) = (Arc::new(ring(answers.len())), Duration::ZERO);
         let outline = Outline::new(Position::default(), Bytes::new(), Bytes::new(), 40_000, true);
         let manifest =
@@ -249,6 +259,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked: false,
+            epoch: Some(0),
             is_leaving: false,
             now,
         };
@@ -258,7 +269,8 @@ mod tests {
         outbox.outputs.into_iter().zip(answers).find_map(|(output, digests)| {
             let Output::Ask { to, ticket, .. } = output else { unreachable!() };
             let digests = digests.iter().copied().collect();
-            witnesses.answered(&to, ticket, Ok(Response::Digests { id: 1, digests }), now);
+            let answer = Response::Digests { id: 1, digests, epoch: Some(epoch(ticket)) };
+            witnesses.answered(&to, ticket, Ok(answer), now);
             witnesses.verdict(now)
         })
     }
@@ -276,6 +288,11 @@ mod tests {
     fn a_slice_that_only_one_of_several_members_speaks_for_does_not_count() {
         assert_eq!(verdict(&[&[(0, 7)], &[(0, 7)], &[(1, 8)]]), Some(Verdict::Unproven));
         assert_eq!(verdict(&[RIGHT, &[]]), Some(Verdict::Unproven));
+    }
+
+    #[test]
+    fn members_on_either_side_of_a_load_are_no_tie() {
+        assert_eq!(verdict_in_epochs(&[RIGHT, WRONG], |ticket| ticket), Some(Verdict::Unproven));
     }
 
     #[test]

@@ -415,6 +415,7 @@ impl<B: Backend> Worker<B> {
             has_voted: self.exchange.ready.is_some() && !consensus.is_stopped(),
             is_exchanging: self.delivery.has_handed_in() && self.exchange.is_running(),
             is_blocked: consensus.blocked().is_some(),
+            epoch: self.backend.try_read().map(|backend| backend.epoch()),
             is_leaving: consensus.is_leaving(),
             now,
         };

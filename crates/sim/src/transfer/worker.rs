@@ -116,6 +116,7 @@ impl Worker {
             has_voted: is_on_wire,
             is_exchanging: is_on_wire,
             is_blocked: ring.is_blocked,
+            epoch: Some(0),
             is_leaving: false,
             now,
         };

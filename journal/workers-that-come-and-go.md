@@ -66,6 +66,5 @@ A missed round comes from a holder in the joiner's hall if it has one, and a lea
 ## Not done
 
 - A warm spare that follows the steps before it has a name.
-- A leaver that is evicted before it has stepped out must replay its way back in. A view could mark it as having left instead.
 - A joiner in a hall with under a quarter of the members fetches most of its copy from afar, once for each rack.
 - [A death in mid-sum still repeats the sum](a-fault-in-mid-sum.md).

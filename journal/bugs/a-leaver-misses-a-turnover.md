@@ -14,7 +14,10 @@ A later view it follows, as any evicted worker does. If the store is down, empty
 
 **A second case.** A leaver that was cut off for 6 s gave up, as any other call does, however much time it had left. While members are silent and not dead, it now tries until its own timeout, or `write_off_after` if that is sooner.
 `a_leaver_that_is_cut_off_tries_until_its_own_deadline` cuts it off before and after its view: all 100 schedules lost the residual, and now none does.
-One that is cut off before it has stepped out must first replay its way back in. If the members no longer hold those steps, it still gives up, aloud.
+
+**A third.** One that was evicted before it had stepped out had to replay its way back in, and gave up if the members no longer held those steps: in 26 schedules of 50.
+Its version is settled in the view, so it needs no round. It now asks, by the way of an admission, to be listed as having left, and heirs fetch from it as from any leaver.
+`a_leaver_that_is_too_far_behind_to_replay_hands_over_from_outside` tests that. It still gives up, aloud, if its residual has damage that no view has announced, since only a member can announce that.
 
 **Also checked.** A leaver that is killed in its hand-over, as at the end of `--grace`, is an absentee until `write_off_after`. Nothing is silent or counted twice there:
 `test_what_a_killed_leaver_has_left_is_written_off_once_and_never_comes_back`, and the script `a_leaver_that_is_killed_in_its_hand_over_is_written_off_once`.

@@ -27,11 +27,13 @@ pub struct Candidate {
     pub holds: Vec<ResidualVersion>,
     /// The members of the ring that it asks, whose end it has proved on its own machine.
     pub ended: MemberSet,
+    /// It is too far behind to take part in a round, and asks only to be listed as having left.
+    pub leaves: bool,
 }
 
 impl Candidate {
     pub fn new(worker: Peer, holds: Vec<ResidualVersion>) -> Self {
-        Self { worker, holds, ended: MemberSet::default() }
+        Self { worker, holds, ended: MemberSet::default(), leaves: false }
     }
 }
 
@@ -111,7 +113,8 @@ impl Decision<'_> {
     pub fn next_view(&self) -> Result<View, Blocked> {
         let view = self.view;
         let (end, present) = (self.fate(), self.reports.reporters());
-        let candidates = self.candidates(&present);
+        let (going, candidates): (Vec<_>, Vec<_>) =
+            self.candidates(&present).into_iter().partition(|it| it.leaves);
         let size = |evicted: &BTreeMap<usize, Reason>| {
             view.members.len() - evicted.len() + candidates.len()
         };
@@ -183,7 +186,10 @@ impl Decision<'_> {
                 || self.proposals.contains(&Proposal::GaveUp { of })
         };
         let holders = next.absent.iter().filter(|it| it.reason.keeps_its_place());
-        let (given_up, awaited): (Vec<_>, Vec<_>) = holders.partition(|it| is_given_up(it));
+        let goes =
+            |absentee: &Absentee| going.iter().any(|it| it.worker.name == absentee.worker.name);
+        let (given_up, awaited): (Vec<_>, Vec<_>) =
+            holders.partition(|it| is_given_up(it) || goes(it));
         let smaller = after_leaves.without(given_up.len(), next.members.len() + awaited.len());
         if is_backed {
             next.quorum = smaller.of_ring(next.members.len());
@@ -194,6 +200,7 @@ impl Decision<'_> {
             split = Split::Deadlocked;
         }
         (next.restored, next.split) = (self.memory != StoreState::Current, split);
+        going.into_iter().for_each(|candidate| next.let_go(candidate));
         next.write_off_where(|absentee| {
             absentee.reason == Reason::Closed
                 || (absentee.reason == Reason::Left && absentee.is_clear(end.epoch))
@@ -519,6 +526,14 @@ impl View {
         self.absent.retain(|absentee| absentee.worker.name != *name);
         self.strays.retain(|stray| stray != name);
         self.members.push(Member { worker: candidate.worker.clone(), version, gone, slow: false });
+    }
+
+    /// An absentee's version is settled, so heirs can fetch it though its worker stays behind.
+    fn let_go(&mut self, Candidate { worker, holds, .. }: &Candidate) {
+        for absentee in self.absent.iter_mut().filter(|it| it.worker.name == worker.name) {
+            (absentee.worker, absentee.reason) = (worker.clone(), Reason::Left);
+        }
+        self.write_off_where(|it| it.worker == *worker && !holds.contains(&it.version));
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {

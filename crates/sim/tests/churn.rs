@@ -4,13 +4,26 @@ use ringsum_sim::{Stats, cores, sweep};
 
 #[test]
 fn a_leaver_that_is_cut_off_tries_until_its_own_deadline() {
-    for stage in ["await w2 stopped", "await w2 in-ring 2"] {
+    for stage in ["wait 1ms", "await w2 stopped", "await w2 in-ring 2"] {
         let script = format!(
             "ring 3 min 2\nawait all counts\nawait all counts\nleave w2\n{stage}\n\
              cut w2 from w0 w1 store for 10s\nwait 10s"
         );
         let (stats, failures) = sweep(0..50, Some(&script.parse().unwrap()), cores(), 1);
         assert_eq!((stats.leaves, failures), (50, Vec::new()), "{stage}");
+    }
+}
+
+/// The members keep few rounds in some schedules, and all of them in others.
+#[test]
+fn a_leaver_that_is_too_far_behind_to_replay_hands_over_from_outside() {
+    for model in ["", "no-model"] {
+        let script = format!(
+            "ring 3 min 2 {model}\nawait all counts\nawait all counts\npause w2 for 10s\n\
+             leave w2\nwait 10s"
+        );
+        let stats = assert_holds(&script, 50);
+        assert!(stats.leaves == 50 && stats.inherited > 0, "{stats:?}");
     }
 }
 

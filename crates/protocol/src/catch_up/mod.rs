@@ -37,6 +37,7 @@ use self::replay::{Obstacle, Replay, Sources, turn};
 use self::tracker::Tracker;
 use crate::blocked::Blocked;
 use crate::consensus::Consensus;
+use crate::decide::Candidate;
 use crate::history::{History, Kept, Part, fill_reply};
 use crate::rendezvous::REFUSED_FOR;
 use crate::reports::Fault;
@@ -276,7 +277,9 @@ impl<S: Kept> CatchUp<S> {
     /// The round at the worker's position cannot be replayed.
     pub fn cannot_replay(&mut self, worker: &Consensus, why: Unreplayable) {
         let Position { round, step, .. } = worker.position();
-        if self.shares_model {
+        if worker.can_leave_from_outside() {
+            self.want_snapshot(round + 1);
+        } else if self.shares_model {
             self.outbox.warn(format!("fetching a copy of the model, since {why} its next step"));
             self.outrun_snapshots += u32::from(self.base == Base::Snapshot);
             if self.outrun_snapshots == MOST_OUTRUN_SNAPSHOTS {
@@ -532,10 +535,11 @@ impl<S: Kept> CatchUp<S> {
         // A short ring may die before our caller's next step, so we do not wait for that.
         let is_needed =
             self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
-        if is_close && is_rested && is_fit && (is_present || is_needed) {
+        let leaves = self.needs_snapshot() && worker.can_leave_from_outside();
+        if leaves || (is_close && is_rested && is_fit && (is_present || is_needed)) {
             self.admission.apply(view, checker, &mut self.outbox);
         }
-        let candidate = || Some(worker.candidate(local.holds(view.run)?));
+        let candidate = || Some(Candidate { leaves, ..worker.candidate(local.holds(view.run)?) });
         self.admission.advance(view, checker, candidate, &mut self.outbox);
     }
 

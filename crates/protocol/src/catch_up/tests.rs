@@ -6,7 +6,6 @@ use std::net::Ipv4Addr;
 use super::*;
 use crate::StragglerWait;
 use crate::consensus::Timing;
-use crate::decide::Candidate;
 use crate::history::tests::{Sized, commit, ring};
 use crate::history::{Retention, Sharding};
 use crate::view::{Absentee, Reason};

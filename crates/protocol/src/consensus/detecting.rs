@@ -81,7 +81,7 @@ impl Consensus {
 
     /// Our request for admission to the ring of our view.
     pub fn candidate(&self, holds: Vec<ResidualVersion>) -> Candidate {
-        Candidate { worker: self.me.clone(), holds, ended: self.ended.clone() }
+        Candidate { worker: self.me.clone(), holds, ended: self.ended.clone(), leaves: false }
     }
 
     /// Tells the ring of the deaths that we, or those who have asked us for admission, have proved.

@@ -4,6 +4,8 @@
 //! leaver instead asks for a flush, and relays until its residual is zero. While it is a member,
 //! the driver hands in no gradient to each round, at once, so nobody waits for it. If the driver
 //! loses patience and closes, what is left of the residual is written off.
+//!
+//! An evicted leaver first replays its way back in. If it cannot, a view lets it go from outside.
 
 use std::time::Duration;
 
@@ -75,6 +77,14 @@ impl Consensus {
         self.leaving == Leaving::Relays && self.stay.way_out == Some(WayOut::Flush)
     }
 
+    /// Whether we could be let go from outside the ring, if we cannot get back in. Not if we have
+    /// damage to announce, which only a member can.
+    pub fn can_leave_from_outside(&self) -> bool {
+        self.leaving == Leaving::Relays
+            && self.view.absentee(&self.me.name).is_some()
+            && self.unannounced_damage().is_empty()
+    }
+
     /// The version of our residual that heirs may fetch.
     pub fn version_to_hand_over(&self) -> Option<ResidualVersion> {
         self.view.leavers().find(|it| it.worker == self.me).map(|it| it.version)
@@ -102,7 +112,11 @@ impl Consensus {
 
     /// Reads what a new view says of our hand-over.
     pub(super) fn follow_hand_over(&mut self, last: &View) {
-        if self.leaving != Leaving::HandsOver {
+        let was_absent = self.leaving == Leaving::Relays && last.absentee(&self.me.name).is_some();
+        let is_struck_off =
+            self.view.find(&self.me.name).is_none() && self.unannounced_damage().is_empty();
+        let is_let_go = is_struck_off || self.version_to_hand_over().is_some();
+        if self.leaving != Leaving::HandsOver && !(was_absent && is_let_go) {
             return;
         }
         let mut news = self.view.write_offs.iter().filter(|lost| lost.ring > last.ring.number);

@@ -393,7 +393,10 @@ impl Call {
                     abort("it fails its checksum; suspect this machine's memory, or its state_dir")
                 } else if now >= until {
                     abort("its time ran out")
-                } else if worker.catch_up.needs_snapshot() && !worker.consensus.has_stepped_out() {
+                } else if worker.catch_up.needs_snapshot()
+                    && !(worker.consensus.has_stepped_out()
+                        || worker.consensus.can_leave_from_outside())
+                {
                     abort("it is too far behind to take part in a step")
                 } else {
                     match next_round(worker, now) {

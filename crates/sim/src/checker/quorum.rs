@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ringsum_protocol::{Incarnation, Quorum, Reason, RingId, View};
+use ringsum_protocol::{Absentee, Incarnation, Quorum, Reason, RingId, View};
 
 use super::promise;
 use crate::tokens::Name;
@@ -43,7 +43,13 @@ impl Words {
         promise!("quorum", is_backed, "{members} go on and {left} leave, of {before:?}");
 
         let is_written_off = last.absent.iter().any(|it| next.find(&it.worker.name).is_none());
-        let may_shrink = left > 0 || is_written_off || !said.is_empty();
+        let was_awaited = |it: &Absentee| {
+            last.absentee(&it.worker.name).is_some_and(|earlier| earlier.reason != Reason::Left)
+        };
+        let is_let_go = next
+            .leavers()
+            .any(|it| was_awaited(it) && leavers.contains(&Name::parse(&it.worker.name)));
+        let may_shrink = left > 0 || is_let_go || is_written_off || !said.is_empty();
         promise!("quorum", may_shrink || workers >= before.workers, "{now:?} follows {before:?}");
         // Each of those that have gone in this view is now listed so, and holds no place.
         let is_out = |reason| matches!(reason, Reason::Left | Reason::Gone);

@@ -53,6 +53,15 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
+@pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
+def test_a_worker_that_is_too_far_behind_to_replay_still_hands_over(job: Job, callbacks: Any):
+    *others, leaver = rings = job.found(3, step_timeout=2, history=0, **callbacks)
+    job.step(rings)
+    for _ in range(4):
+        job.step(others)
+    assert_they_leave(job, others, [leaver])
+
+
 @pytest.mark.parametrize(
     ("go", "away", "gap", "bits"),
     [(1, 2, 0, 2), (2, 2, 0, 2), (2, 1, 0, 2), (2, 2, 1, 2), (2, 1, 0, 32)],

@@ -17,7 +17,8 @@ A later view it follows, as any evicted worker does. If the store is down, empty
 
 **A third.** One that was evicted before it had stepped out had to replay its way back in, and gave up if the members no longer held those steps: in 26 schedules of 50.
 Its version is settled in the view, so it needs no round. It now asks, by the way of an admission, to be listed as having left, and heirs fetch from it as from any leaver.
-`a_leaver_that_is_too_far_behind_to_replay_hands_over_from_outside` tests that. It still gives up, aloud, if its residual has damage that no view has announced, since only a member can announce that.
+`a_leaver_that_is_too_far_behind_to_replay_hands_over_from_outside` tests that. A test on real workers then showed that a leaver may be admitted before it finds those steps gone. It then steps out at once.
+With no `state`, a worker that finds them gone before `leave()` is called has already failed, and keeps its files for a restart. A leaver still gives up, aloud, if its residual has damage that no view has announced, since only a member can announce that.
 
 **Also checked.** A leaver that is killed in its hand-over, as at the end of `--grace`, is an absentee until `write_off_after`. Nothing is silent or counted twice there:
 `test_what_a_killed_leaver_has_left_is_written_off_once_and_never_comes_back`, and the script `a_leaver_that_is_killed_in_its_hand_over_is_written_off_once`.

@@ -53,9 +53,8 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
-@pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
-def test_a_worker_that_is_too_far_behind_to_replay_still_hands_over(job: Job, callbacks: Any):
-    *others, leaver = rings = job.found(3, step_timeout=2, history=0, **callbacks)
+def test_a_worker_that_is_too_far_behind_to_replay_still_hands_over(job: Job) -> None:
+    *others, leaver = rings = job.found(3, step_timeout=2, history=0, **CALLBACKS)
     job.step(rings)
     for _ in range(4):
         job.step(others)

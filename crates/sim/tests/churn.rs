@@ -27,6 +27,14 @@ fn a_leaver_that_is_too_far_behind_to_replay_hands_over_from_outside() {
     }
 }
 
+#[test]
+fn a_leaver_that_is_admitted_and_then_cannot_replay_hands_over() {
+    let script = "ring 3 min 1\nawait all counts\nawait all counts\npause w2 for 2s\nleave w2\n\
+                  await w2 evicted\nawait w2 behind\ncorrupt w0 w1\nwait 5s";
+    let (stats, failures) = sweep(0..100, Some(&script.parse().unwrap()), cores(), 1);
+    assert!(failures.is_empty() && stats.leaves == 100, "{failures:?} {stats:?}");
+}
+
 fn assert_holds(script: &str, seeds: u64) -> Stats {
     let (stats, failures) = sweep(0..seeds, Some(&script.parse().unwrap()), cores(), 1);
     assert!(failures.is_empty() && stats.missed_marks.is_empty(), "{failures:?}");

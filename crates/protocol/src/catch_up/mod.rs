@@ -277,7 +277,7 @@ impl<S: Kept> CatchUp<S> {
     /// The round at the worker's position cannot be replayed.
     pub fn cannot_replay(&mut self, worker: &Consensus, why: Unreplayable) {
         let Position { round, step, .. } = worker.position();
-        if worker.can_leave_from_outside() {
+        if worker.can_leave_from_behind() {
             self.want_snapshot(round + 1);
         } else if self.shares_model {
             self.outbox.warn(format!("fetching a copy of the model, since {why} its next step"));
@@ -535,7 +535,7 @@ impl<S: Kept> CatchUp<S> {
         // A short ring may die before our caller's next step, so we do not wait for that.
         let is_needed =
             self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
-        let leaves = self.needs_snapshot() && worker.can_leave_from_outside();
+        let leaves = self.needs_snapshot() && worker.can_leave_from_behind();
         if leaves || (is_close && is_rested && is_fit && (is_present || is_needed)) {
             self.admission.apply(view, checker, &mut self.outbox);
         }

@@ -77,12 +77,24 @@ impl Consensus {
         self.leaving == Leaving::Relays && self.stay.way_out == Some(WayOut::Flush)
     }
 
-    /// Whether we could be let go from outside the ring, if we cannot get back in. Not if we have
-    /// damage to announce, which only a member can.
-    pub fn can_leave_from_outside(&self) -> bool {
-        self.leaving == Leaving::Relays
-            && self.view.absentee(&self.me.name).is_some()
-            && self.unannounced_damage().is_empty()
+    /// Whether we could be let go with no further round, if we cannot catch up. Not if we have
+    /// damage to announce, which takes a member that has.
+    pub fn can_leave_from_behind(&self) -> bool {
+        let is_behind = match self.rank() {
+            Some(_) => self.position.round < self.view.start.round && self.do_enough_stay(),
+            None => self.view.absentee(&self.me.name).is_some(),
+        };
+        self.leaving == Leaving::Relays && is_behind && self.unannounced_damage().is_empty()
+    }
+
+    /// We cannot catch up. If we were admitted before we knew that, we step out at once.
+    pub fn leave_from_behind(&mut self, now: Duration) {
+        if self.can_leave_from_behind() && self.rank().is_some() {
+            (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
+            self.leaving = Leaving::HandsOver;
+            self.excuse(Reason::Left, now);
+            self.handed_in.get_or_insert(now);
+        }
     }
 
     /// The version of our residual that heirs may fetch.

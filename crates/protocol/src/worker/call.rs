@@ -395,7 +395,7 @@ impl Call {
                     abort("its time ran out")
                 } else if worker.catch_up.needs_snapshot()
                     && !(worker.consensus.has_stepped_out()
-                        || worker.consensus.can_leave_from_outside())
+                        || worker.consensus.can_leave_from_behind())
                 {
                     abort("it is too far behind to take part in a step")
                 } else {

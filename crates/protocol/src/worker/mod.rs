@@ -274,6 +274,7 @@ impl<B: Backend> Worker<B> {
         // The call that asked for one may have been given up.
         if self.catch_up.needs_snapshot() {
             self.consensus.make_way_for_snapshot(now);
+            self.consensus.leave_from_behind(now);
         }
         self.report_on_caller(now);
         self.advance_gatherer(now);

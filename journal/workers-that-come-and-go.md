@@ -49,7 +49,7 @@ A state from `save_state` keeps its one sponsor, since each would have to serial
 | read the store every 2 s, and changed its contact | 200 views a second | likewise |
 | had its lost residual logged by every worker | 400,000 lines through Python | one line for a view's write-offs |
 
-These were found by reading and by counting a log's lines. A profile showed only the kernel's wake-ups.
+These were found by reading and by counting a log's lines. A profile showed only the kernel's wake-ups. **The row has not been run at that size since,** so their gain is unmeasured.
 
 ## A restart among 4,096
 
@@ -62,6 +62,17 @@ A snapshot's slices lay round the whole ring, so a joiner fetched half of its co
 Digests are still compared between halls. In the simulator, a rack that restarts among 192 in two or three halls sends no chunk across.
 With three halls 6% still crossed at first, since a joiner preferred holders that had spoken as witnesses, and only two of three need to.
 A missed round comes from a holder in the joiner's hall if it has one, and a leaver's heirs are in its hall if its rack is too small.
+
+## At full size
+
+One run each, before the four changes to a slow ring. The first three rows shared 32 cores and kept 23 busy, so a healthy ring had 83%, and their stalls may be the machine's.
+
+| row | measured | goal |
+|---|---|---|
+| `kills`, 256 | 67.7% from 83.6%; each was out after 0.4 to 1.6 s | within 4 points: **missed** |
+| `warnings`, 256 | 78.2% from 82.5%; the longest step 3.4 s | 2 points and 2.5 s: **missed** |
+| `third`, 256 | all 85 left whole in 17 s, and counted 27 s after their start; the longest step 4.8 s | 20 s: **missed**; 5 s: met |
+| the goodput row `spot`: a `Job` of 64, one taken every 4 s | a mean step of 1.62 s, the longest 2.2 s; 84% with the absent counted | members lose 4 points: likely met, but no healthy run stands beside it |
 
 ## Not done
 

@@ -90,11 +90,17 @@ impl Consensus {
     /// We cannot catch up. If we were admitted before we knew that, we step out at once.
     pub fn leave_from_behind(&mut self, now: Duration) {
         if self.can_leave_from_behind() && self.rank().is_some() {
-            (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
-            self.leaving = Leaving::HandsOver;
-            self.excuse(Reason::Left, now);
-            self.handed_in.get_or_insert(now);
+            self.step_out(Leaving::HandsOver, now);
         }
+    }
+
+    fn step_out(&mut self, leaving: Leaving, now: Duration) {
+        if !self.has_stepped_out() {
+            (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
+        }
+        self.leaving = leaving;
+        self.excuse(Reason::Left, now);
+        self.handed_in.get_or_insert(now);
     }
 
     /// The version of our residual that heirs may fetch.
@@ -271,12 +277,7 @@ impl Consensus {
                 self.stop(now);
                 return;
             }
-            if !self.has_stepped_out() {
-                (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
-            }
-            self.leaving = if is_zero { Leaving::Clear } else { Leaving::HandsOver };
-            self.excuse(Reason::Left, now);
-            self.handed_in.get_or_insert(now);
+            self.step_out(if is_zero { Leaving::Clear } else { Leaving::HandsOver }, now);
         } else {
             self.leaving = Leaving::Relays;
         }

@@ -4,6 +4,8 @@
 //! leaver instead asks for a flush, and relays until its residual is zero. While it is a member,
 //! the driver hands in no gradient to each round, at once, so nobody waits for it. If the driver
 //! loses patience and closes, what is left of the residual is written off.
+//!
+//! An evicted leaver first replays its way back in. If it cannot, a view lets it go from outside.
 
 use std::time::Duration;
 
@@ -75,6 +77,32 @@ impl Consensus {
         self.leaving == Leaving::Relays && self.stay.way_out == Some(WayOut::Flush)
     }
 
+    /// Whether we could be let go with no further round, if we cannot catch up. Not if we have
+    /// damage to announce, which takes a member that has.
+    pub fn can_leave_from_behind(&self) -> bool {
+        let is_behind = match self.rank() {
+            Some(_) => self.position.round < self.view.start.round && self.do_enough_stay(),
+            None => self.view.absentee(&self.me.name).is_some(),
+        };
+        self.leaving == Leaving::Relays && is_behind && self.unannounced_damage().is_empty()
+    }
+
+    /// We cannot catch up. If we were admitted before we knew that, we step out at once.
+    pub fn leave_from_behind(&mut self, now: Duration) {
+        if self.can_leave_from_behind() && self.rank().is_some() {
+            self.step_out(Leaving::HandsOver, now);
+        }
+    }
+
+    fn step_out(&mut self, leaving: Leaving, now: Duration) {
+        if !self.has_stepped_out() {
+            (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
+        }
+        self.leaving = leaving;
+        self.excuse(Reason::Left, now);
+        self.handed_in.get_or_insert(now);
+    }
+
     /// The version of our residual that heirs may fetch.
     pub fn version_to_hand_over(&self) -> Option<ResidualVersion> {
         self.view.leavers().find(|it| it.worker == self.me).map(|it| it.version)
@@ -102,7 +130,11 @@ impl Consensus {
 
     /// Reads what a new view says of our hand-over.
     pub(super) fn follow_hand_over(&mut self, last: &View) {
-        if self.leaving != Leaving::HandsOver {
+        let was_absent = self.leaving == Leaving::Relays && last.absentee(&self.me.name).is_some();
+        let is_struck_off =
+            self.view.find(&self.me.name).is_none() && self.unannounced_damage().is_empty();
+        let is_let_go = is_struck_off || self.version_to_hand_over().is_some();
+        if self.leaving != Leaving::HandsOver && !(was_absent && is_let_go) {
             return;
         }
         let mut news = self.view.write_offs.iter().filter(|lost| lost.ring > last.ring.number);
@@ -245,12 +277,7 @@ impl Consensus {
                 self.stop(now);
                 return;
             }
-            if !self.has_stepped_out() {
-                (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
-            }
-            self.leaving = if is_zero { Leaving::Clear } else { Leaving::HandsOver };
-            self.excuse(Reason::Left, now);
-            self.handed_in.get_or_insert(now);
+            self.step_out(if is_zero { Leaving::Clear } else { Leaving::HandsOver }, now);
         } else {
             self.leaving = Leaving::Relays;
         }

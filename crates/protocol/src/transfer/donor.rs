@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::layout::Slices;
 use super::message::{
     Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Response, Wish, hash,
 };
@@ -364,6 +363,7 @@ impl Donor {
         call: Option<&Call>,
         context: &Context,
     ) -> Reply {
+        let epoch = context.epoch;
         let is_it = |it: &&Snapshot| it.manifest.round() == round && !it.is_whole();
         // A ring that has stopped since we copied our slice will take no later snapshot.
         let can_hash_all = is_census && context.position.round == round && self.failure.is_none();
@@ -371,7 +371,7 @@ impl Donor {
         if let Some(snapshot) = self.snapshots.iter().find(is_it).filter(will_do) {
             let (id, digests) = (snapshot.manifest.id, &snapshot.digests);
             return match snapshot.is_done() {
-                true => Reply::Now(Response::Digests { id, digests: digests.clone() }),
+                true => Reply::Now(Response::Digests { id, digests: digests.clone(), epoch }),
                 false => Reply::Later(Response::NotYet),
             };
         }
@@ -386,9 +386,11 @@ impl Donor {
             _ if self.failure.is_some() => Reply::Now(Response::Lacking),
             (None, _) => Reply::Describe,
             (Some(outline), None) => Reply::Digest(outline.clone()),
-            (Some(outline), Some(digests)) => {
-                Reply::Now(Response::Digests { id: outline.digest(), digests: digests.clone() })
-            }
+            (Some(outline), Some(digests)) => Reply::Now(Response::Digests {
+                id: outline.digest(),
+                digests: digests.clone(),
+                epoch,
+            }),
         }
     }
 
@@ -445,7 +447,9 @@ impl Donor {
             true => Effort::Census,
             false => Effort::Slices,
         };
-        let slices = Slices::new(chunks, view.members.len(), outline.position.round);
+        let manifest =
+            Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
+        let slices = manifest.slices().expect("the members hold it");
         let rank = view.rank_of(context.me.incarnation);
         let [own, mut spare] = rank.map(|rank| slices.chunks_of(rank)).unwrap_or_default();
         let mut to_hash = Vec::new();
@@ -461,8 +465,6 @@ impl Donor {
         if is_census {
             to_hash = (0..chunks.count()).collect();
         }
-        let manifest =
-            Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
         self.snapshots.push(Snapshot::new(manifest, effort, [own, spare], to_hash, context.now));
     }
 
@@ -537,6 +539,7 @@ mod tests {
             has_voted: false,
             is_exchanging: false,
             is_blocked: true,
+            epoch: Some(0),
             is_leaving: false,
             now,
         };

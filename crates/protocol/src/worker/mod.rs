@@ -274,6 +274,7 @@ impl<B: Backend> Worker<B> {
         // The call that asked for one may have been given up.
         if self.catch_up.needs_snapshot() {
             self.consensus.make_way_for_snapshot(now);
+            self.consensus.leave_from_behind(now);
         }
         self.report_on_caller(now);
         self.advance_gatherer(now);
@@ -415,6 +416,7 @@ impl<B: Backend> Worker<B> {
             has_voted: self.exchange.ready.is_some() && !consensus.is_stopped(),
             is_exchanging: self.delivery.has_handed_in() && self.exchange.is_running(),
             is_blocked: consensus.blocked().is_some(),
+            epoch: self.backend.try_read().map(|backend| backend.epoch()),
             is_leaving: consensus.is_leaving(),
             now,
         };

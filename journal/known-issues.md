@@ -10,8 +10,9 @@ What is still open comes first, by class. A test that is marked as removed went 
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. Nothing was tried for a ring that has outgrown `workers`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
-| [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
+| a leaver far behind cannot always hand over | A leaver that is too far behind to replay writes its residual off, aloud, if it also has damage to announce or too few members would stay | loss | new | **partly**: Otherwise it hands over from outside, `test_a_worker_that_is_too_far_behind_to_replay_still_hands_over`. Only a member that has caught up can announce damage, or flush. No test |
+| [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **partly**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. The default quorum now follows a ring that has grown: script `a_grown_ring_survives_a_death_with_a_doubted_store`. The rest stopped 2 of 25 runs of the checks of `Job`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
+| [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **partly**: The rest go on once `ringsum hosts --gone` names the silent. Without that word, or with nobody who holds the last step, it needs a resume; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
 | [K34](bugs/a-restart-waits-for-a-finished-job.md) | Without `ringsum run`, a death before the first ring, or a restart after the job's end, costs `join_timeout` | hang | known | **partly**: A restart after the end is refused at once. Impossible for a death before the first ring, since something may yet restart it. `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: For the hangs no fix is possible, since the second looks like compute that is promised its place. Not tried for the returning worker, which would otherwise never count again; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, `test_no_step_waits_for_a_returning_worker_that_falls_ever_further_behind` |
@@ -37,6 +38,10 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Unchanged. `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
+| [a storm makes a collective late](bugs/a-storm-makes-a-collective-late.md) | The simulator's seed 12885701950 ends a run in lockstep, with no wrong answer | lead/test | new | **open** |
+| five planted bugs escape | `make planted-bugs` fails, since no seed catches these: "closes with no wait for its neighbours", "skipped on its way to a rollback", and the catch-up's "asks again", "no room" and "given a snapshot up". None is of agreement | lead/test | new | **open** |
+| [the smaller of two optimizers](a-holdback-in-each-steps-units.md) | It ends 0.57% above float32's loss, where the target is 0.3% | promise | new | **open**: `tuning={"shrink": 0}` gives 0.32% |
+| the simulator's owed sum | The simulator's backend shares an owed sum out in a flush, and the runtime keeps it | lead/test | caused by a fix | **open** |
 | write-offs with no spike | The accuracy gate's runs, which plant no spike, wrote a tensor's residual off about ten times in 15 runs, aloud | lead/test | new | **open**: Not traced. Those runs passed the gate |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
@@ -80,6 +85,9 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [a leaver promises a round](bugs/a-leaver-promises-a-round.md) | A newcomer waits `step_timeout` for a round that a leaver of its rack was to fetch | hang | caused by a fix | **fixed**: `nobody_waits_for_a_leaver_of_its_machine_to_fetch_a_round` |
 | [an interrupted join spends the name](bugs/an-interrupted-join-spends-the-name.md) | After Ctrl-C in `join`, the next `join` is refused as that of a finished job | crash | caused by a fix | **fixed**: `tests/core/test_interrupts.py` |
 | [a NaN went untold](bugs/a-nan-that-was-found-went-untold.md) | A NaN that was found is missed while a lock is held, and all workers repeat the step. One such batch can end a lone job | crash | new | **fixed**: `a_nan_that_was_found_is_told_while_another_thread_has_the_lock`, `test_a_batch_whose_nan_the_ring_has_refused_is_not_taken_for_a_good_one` |
+| [a false word on the dead](a-quorum-that-follows-the-ring.md) | Two sides commit if `ringsum hosts --gone` names a majority that lives, and the store then loses that word while they are still cut off | wrong | new | **impossible** while a majority may go on with an empty store: it sees just what it would with no word. `one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it` is expected to fail |
+| [a rollback looks like a tie](bugs/a-rollback-looks-like-a-tie.md) | A joiner ends if its witnesses are on either side of a load | crash | new | **fixed**: `members_on_either_side_of_a_load_are_no_tie` |
+| [two seeds of fleets](bugs/two-seeds-of-fleets-fail.md) | Two drawn schedules of a changing fleet do not heal | hang | new | **fixed**: Its account has their tests |
 | [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **fixed**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Without, the file under the name can be torn, as under DDP. `test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save` |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **stock**: A script's own hazards are DDP's. `test_ddp_sums_a_samplers_padding_and_weighs_unequal_micro_batches_alike` |
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **stock**: The script's own torch.save. `test_under_ddp_a_restart_that_does_not_resume_saves_over_a_later_step` |
@@ -268,7 +276,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [by duration shuffles](bugs/by-duration-shuffles-an-evaluation.md) | `by_duration` shuffles an evaluation | wrong | new | **fixed**: `test_an_evaluation_by_duration_keeps_the_datasets_order_and_the_limit` |
 | [an order refills one list](bugs/an-order-that-refills-one-list.md) | An `order` that refills one list gives its last batch throughout | wrong | new | **fixed**: `test_an_order_may_yield_one_list_that_it_fills_again` |
 | [endless sources share seeds](bugs/endless-sources-share-their-seeds.md) | The endless sources of a mix get the same seeds | wrong | new | **fixed**: `test_the_endless_sources_of_a_mix_are_given_different_seeds` |
-| [carry sets a buffer again](bugs/a-carried-batch-sets-a-buffer-again.md) | Under `carry`, a buffer that is set once is set again | wrong | new | **fixed**: `test_a_buffer_that_the_first_pass_sets_is_not_set_again_by_a_carried_batch` |
+| [carry sets a buffer again](bugs/a-carried-batch-sets-a-buffer-again.md) | Under `carry`, a buffer that is set once is set again | wrong | new | **fixed**: `carry` is gone, and so are its tests |
 | [a load changes a sparse layout](bugs/a-load-changed-a-sparse-layout.md) | A load changes a sparse tensor's layout | wrong | new | **fixed**: `test_a_sparse_tensor_keeps_its_layout` |
 | [a later optimizer or scaler](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | The wrapper misses an optimizer that is made later, and a second scaler | wrong | new | **fixed**: `test_an_optimizer_that_is_made_after_wrapping_ends_steps_too` |
 | [lightning skips a validation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | Lightning's resume inside an epoch skips a validation that was due | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain val_check_interval saving` |
@@ -531,11 +539,11 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K71](bugs/augmentation-by-machine-is-refused.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **fixed**: No item is compared. `test_items_may_be_augmented_in_another_way_on_each_machine_and_in_each_launch` |
 | [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). They now show K28 and a GAN's parted turns, which only a fault excuses; the plant `skips_a_turn` |
 | [a discard by resting workers](bugs/a-discard-is-lost-if-its-callers-are-skipped.md) | By reading, a discard is still lost if all who were on time restart, while the rest abstain unasked | lead/test | new | **no bug**: `test_a_restart_does_not_go_on_alone_while_the_only_judge_sits_steps_out` |
-| [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **no bug**: It samples up to 256 values from all over each tensor: `test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch` |
+| [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **fixed**: `carry` is gone, and so are its tests |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **no bug**: Linux may free a lock just after its process is reaped, and the test now waits for it |
 | [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `make faults` |
 | [K86](changed-tests-of-the-last-fixes.md) | After failing, the checker's bound on recovery came to allow the record's quickest faulted flush | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md). The old dates of steps were wrong, and are not restored |
-| [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md) |
+| [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **fixed**: `carry` is gone, and so are its tests |
 | [K89](changed-tests-of-the-speed-work.md) | A test of brief pauses and a third of the checks of sums now turn skipping off, and a test of probes was deleted | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `one_round_that_is_held_up_briefly_is_not_worth_a_probe` |
 | [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **fixed**: [Restored tests](restored-fault-tests.md); `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save_of_a_ring` |
 | lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **no bug**: [Batches by frames vary in size anyway](bugs/lengths-ignores-drop-last.md), and no sample is lost |

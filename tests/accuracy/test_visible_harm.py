@@ -17,11 +17,12 @@ def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
     rng = np.random.default_rng(0)
     shapes = {f"layer{number:02}": (64, 256) for number in range(20)}
     with Members(shapes, 64, schedule=schedule) as members:
-        # Workers that disagree make much noise and a small sum.
+        # Workers that disagree make much noise and a small sum. The report knows this tensor's sum
+        # only to 2% of its error, so the sum must be far below a tenth of that.
         conflict = views(members.gradients, shapes)["layer13"]
         for _ in range(20):
             members.gradients[:] = rng.standard_normal(members.gradients.shape, np.float32)
-            conflict -= 0.9 * conflict.mean(axis=0)
+            conflict -= 0.97 * conflict.mean(axis=0)
             sums = members.sum()
         truth = members.gradients.sum(axis=0)
         error = sums - truth

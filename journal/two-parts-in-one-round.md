@@ -67,3 +67,21 @@ Each layer is then updated before the others' sums exist. That breaks three thin
 
 We built what needs no change to the protocol (776f3b60, since reverted): the last fifth of the layers has a ring of its own, whose sum travels during the next forward pass. Its floor is 0.18 s.
 In NumPy on 8 workers, in one run each on a busy machine, it took goodput from 88.5% to 90.9%. It keeps 16x, but no speech recipe that clips could use it, so it was left.
+
+## With the later codec, and on a quiet machine
+
+The trees' and the codec's changes up to 831afaf7 came after the table above. With them the kept rule ends 0.25 above float32 (0.21, 0.15, 0.25, 0.28, 0.36), and one sum 0.08 (0.16, 0.04, 0.09, 0.01).
+
+`python -m benchmarks.goodput`, on an idle 32-core EPYC, in turn with 366eaa30, with new seeds and 5 timed steps, or 7 for one pass. No answer was wrong. **Every row missed its goal.**
+
+| row | goal | 366eaa30 | 82f0531a | its ms of compute, others and sum |
+|---|--:|--:|--:|---|
+| four passes, 64 workers | 86% | 85.7, 85.6, 85.7 | 83.0, 82.3, 81.7 | 1,515, 8, 250 |
+| two rounds, 64 workers | 96% | | 87.2 | 1,566, 19, 101 |
+| one pass, 256 workers | 96% | | 92.7 | 1,533, 47, 16 |
+
+Two more runs of two rounds, and the release's one pass, were cut off by the time limit that we had set, most of which goes into starting the workers.
+
+- **Four passes are 70 ms slower than the release.** We did not trace it. The sum is near its floor of 230 ms, but the parts add up to 30 to 60 ms less than the step, so time goes between a vote and the commit. The new codec's greater CPU time is a suspect.
+- **Two rounds** exposed 101 ms for a floor of 40, and stretched the compute by 66. Two workers share each core there, with the codec's work doubled. On 8 workers an earlier form had a median step of 1.56 s, for 1.75.
+- **One pass** exposes only 16 ms of the sum. The other 80 are before the last hand-in, with eight workers on each core, so a fleet may see less. Nothing was changed for this row.

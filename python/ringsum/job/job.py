@@ -221,7 +221,7 @@ class Job:
         # since runs then do not repeat. Turn it on if workers wait for each other though none is
         # slow. See journal/dealing-for-even-steps.md.
         step_seconds: float | None = None,
-        # With four micro-batches it raised goodput from 86% to 95%. Off since it sends 1.6 times
+        # With four micro-batches it raised goodput from 82% to 87%. Off since it sends 1.6 times
         # the bytes, and holds a second gradient and residual. Turn it on when `ringsum plan` says
         # that it pays. See journal/two-parts-in-one-round.md.
         two_rounds: bool = False,

@@ -34,11 +34,12 @@ const WIDENINGS: [Widening; 3] = [
     Widening { to_extra_bits: 2, cost: BIT, gain: 27 },
 ];
 
-/// To the same three grids, which takes twice the budget.
-const WIDENINGS_OF_ONE_BIT: [Widening; 3] = [
+/// To the same three grids and one more. At 24x there is room for three times the budget.
+const WIDENINGS_OF_ONE_BIT: [Widening; 4] = [
     Widening { to_extra_bits: 1, cost: BIT, gain: 436 },
     Widening { to_extra_bits: 2, cost: BIT, gain: 96 },
     Widening { to_extra_bits: 3, cost: BIT, gain: 27 },
+    Widening { to_extra_bits: 4, cost: BIT, gain: 8 },
 ];
 
 /// For each node of the tree, the bits beyond the result's with which it sends its sum.
@@ -50,7 +51,7 @@ pub(crate) fn extra_bits(tree: &Tree, bits: u8, narrow: bool, result_bytes: usiz
         return extra_bits;
     }
     let (widenings, budget) = match (bits, narrow) {
-        (1, _) => (&WIDENINGS_OF_ONE_BIT[..], 2 * BUDGET),
+        (1, _) => (&WIDENINGS_OF_ONE_BIT[..], 3 * BUDGET),
         (_, false) => (&WIDENINGS[1..], BUDGET),
         (_, true) => (
             &WIDENINGS[..],

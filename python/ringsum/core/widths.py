@@ -28,7 +28,7 @@ TRAINING_TUNING = {"drains": False}
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {-1: 240, 0: 255, 1: 12, 2: 3}
-_HOPS_AT_1_BIT = {0: 240 + 255, 3: 15}
+_HOPS_AT_1_BIT = {0: 240 + 255, 4: 15}
 _NARROW_BITS = {2: 1.625, 3: 2.6875, 4: 3.5}
 """Of a narrow hop, where that is not a whole bit fewer: it has 3, 6 or 11 levels."""
 _SCALE_BITS = 8 * 52 / (64 * 64)

@@ -17,6 +17,7 @@ These existing tests and checkers changed after c3d75582. *Checked* says that a 
 | `a_member_gives_up_once_all_that_had_the_last_step_are_dead` | Its seed no longer reached the case, so it is a script. | yes |
 | `test_a_script_ends_as_an_unbroken_run_does` | A new example has its own expected result. That example was cut from 51 steps to 6, since a restart met the job's end in ways that the test does not allow, all aloud. | yes |
 | `test_torchrun_starts_accelerate_again_whole` | Its stock control runs outside the test's namespace, where its port is really reserved. | no |
+| `only_long_round_trips_excuse_silence_and_never_all_of_it` | It expects 13.2 s at a round trip of 1.5 s, from 6.6, by [the new rule](bugs/a-sudden-queue-costs-a-view-change.md#it-came-back-with-the-stars). | no |
 | `test_job_order`, and three evaluations' streams | They give a `min_items` above 0. | no |
 | `simulated_run.py`, `test_resuming` | They carry rows, at the same bytes a round. | no |
 

@@ -31,8 +31,8 @@ const PINGS_PER_TIMEOUT: u32 = 10;
 const MOST_PINGS_AS_ONE: u32 = 3;
 /// However long the timeout, a peer that is silent for twice this can be named in the log.
 const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Silence counts in full up to this round trip. Beyond it, the default timeout lasts for four:
-/// two attempts to resend, and the journey.
+/// Silence counts in full up to this round trip. Beyond it, the timeout grows with its square:
+/// a queue that long also overflows, and TCP doubles its wait each time that it resends.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// Keeps a bound on recovery, whatever the network does.
 const MOST_STRETCH: f64 = 10.0;
@@ -213,7 +213,8 @@ impl Detector {
             let mut watched = self.group.iter().flat_map(Group::watched);
             let omits = watched.find(|&(_, other, _)| other == peer).map(|(.., beat)| beat.omits);
             let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits) + 2 * round_trip);
-            let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
+            let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).powi(2);
+            let stretch = stretch.clamp(1.0, MOST_STRETCH);
             let counted = worst_lasted.div_f64(stretch.max(overload));
             if counted >= self.heartbeat_timeout / 3 || is_lossy {
                 self.lapses.insert(peer, now);

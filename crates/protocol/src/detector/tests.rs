@@ -91,7 +91,7 @@ fn only_long_round_trips_excuse_silence_and_never_all_of_it() {
     let detection = |round_trip_ms| {
         Watcher { round_trip: ms(round_trip_ms), ..Watcher::new(None) }.time_until_silent()
     };
-    assert_eq!([750, 1_500, 600_000].map(detection), [3_300, 6_600, 33_000].map(ms));
+    assert_eq!([750, 1_500, 600_000].map(detection), [3_300, 13_200, 33_000].map(ms));
 }
 
 #[test]

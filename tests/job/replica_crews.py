@@ -6,6 +6,7 @@ import secrets
 import cloudpickle
 import crews
 import pytest
+import strict_backend
 import torch
 import torch.distributed as dist
 from job_scripts import Script, replay, variant
@@ -22,10 +23,11 @@ LAYOUTS = pytest.mark.parametrize("layout", ["whole", "sharded"])
 
 
 class OnReplicas(Script):
-    layout, backend = "whole", "gloo"
+    layout, backend = "whole", strict_backend.NAME
 
     def __init__(self):
         if not self.is_replay:
+            strict_backend.register()
             dist.init_process_group(self.backend, os.getenv("TEST_RENDEZVOUS"), **_place())
             self.options = {**self.options, "replica": dist.group.WORLD}
         super().__init__()
@@ -141,10 +143,13 @@ class ReplicaCrew(crews.Crew):
             "RINGSUM_REPLICA": name[1:],
             "WORLD_SIZE": str(self.size),
             "GLOO_SOCKET_IFNAME": "lo",
+            "NCCL_SOCKET_IFNAME": "lo",
+            "NCCL_NET": "Socket",
             "TEST_RENDEZVOUS": f"file://{self.folder}/rendezvous-{secrets.token_hex(8)}",
         }
         for rank, seat in enumerate(self.seats(name)):
-            own = {**environment, "RANK": str(rank)}
+            # NCCL lets processes share a GPU only if it takes them for different hosts.
+            own = {**environment, "RANK": str(rank), "NCCL_HOSTID": seat}
             arguments = cloudpickle.dumps(script or self.script), self.folder, own
             self.processes[seat] = crews._PROCESSES.Process(target=crews._work, args=arguments)
             self.processes[seat].start()

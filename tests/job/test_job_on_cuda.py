@@ -1,4 +1,4 @@
-"""One job on a GPU goes through a kill, a pause and a resume."""
+"""Jobs on a GPU go through a kill, a pause and a resume. All their processes share one GPU."""
 
 from signal import SIGKILL, SIGTERM
 
@@ -13,6 +13,8 @@ from job_scripts import (
     history,
     variant,
 )
+from meshes import Transformer, through_a_kill_and_another_layout
+from replica_crews import LAYOUTS, OnReplicas, replicas  # noqa: F401
 from ringsum.core.errors import LOST
 
 
@@ -36,3 +38,25 @@ def test_a_job_on_cuda_counts_each_item_once_through_a_kill_a_pause_and_a_resume
     torch.testing.assert_close(crew.result("w0"), crew.result("w1"), rtol=0, atol=0)
     if width["bits"] == 32:
         check_against_plain_pytorch(crew, tolerance=1e-4)
+
+
+@NEEDS_CUDA
+@LAYOUTS
+@pytest.mark.parametrize("backend, processes", [("gloo", 2), ("nccl", 1), ("nccl", 2)])
+def test_replicas_train_and_resume_on_cuda(replicas, layout, backend, processes):
+    for epochs in 1, 2:
+        script = variant(OnReplicas, device="cuda", backend=backend, epochs=epochs)
+        crew = replicas(script, layout, 2, processes).ends()
+    check_each_item_once(crew, 2)
+    check_against_plain_pytorch(crew)
+
+
+@NEEDS_CUDA
+@pytest.mark.parametrize(
+    "first, second, processes", [("dp=2", "whole", 2), ("dp=2 tp=2 sequence", "tp=4", 4)]
+)
+def test_a_transformer_on_cuda_and_nccl_goes_through_a_kill_a_pause_and_another_layout(
+    replicas, first, second, processes
+):
+    script = variant(Transformer, device="cuda", backend="nccl", items=32)
+    through_a_kill_and_another_layout(replicas, script, first, second, processes, 2e-4)

@@ -8,7 +8,6 @@ import pytest
 import torch
 from job_scripts import (
     ITEMS,
-    NEEDS_CUDA,
     check_against_plain_pytorch,
     check_each_item_once,
     counts,
@@ -33,14 +32,10 @@ def test_replicas_train_and_score_as_one_process_does(replicas, layout, count, p
     assert {name for each in history(crew) for name in each["members"]} == {*crew.processes}
 
 
-@NEEDS_CUDA
-@LAYOUTS
-@pytest.mark.parametrize("backend, processes", [("gloo", 2), ("nccl", 1)])
-def test_replicas_train_and_resume_on_cuda(replicas, layout, backend, processes):
-    for epochs in 1, 2:
-        script = variant(OnReplicas, device="cuda", backend=backend, epochs=epochs)
-        crew = replicas(script, layout, 2, processes).ends()
-    check_each_item_once(crew, 2)
+def test_whole_replicas_sum_on_their_devices_by_nccls_rules(replicas):
+    crew = replicas(Spoilt, "whole", 2, RINGSUM_SIMULATED_DEVICE="1e12").ends()
+    bad = {item + at for item in Spoilt.BAD.values() for at in range(4)}
+    check_each_item_once(crew, 1, {*range(ITEMS)} - bad)
     check_against_plain_pytorch(crew)
 
 

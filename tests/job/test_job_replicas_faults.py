@@ -17,6 +17,7 @@ from job_scripts import check_against_plain_pytorch, check_each_item_once, histo
 from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.core.storage import Disk
+from ringsum.replicas.state import Shares
 from support import until
 
 HANG = 0
@@ -80,7 +81,7 @@ def test_a_death_while_a_replica_starts_is_named(replicas):
     class Stillborn(OnReplicas):
         def add_tasks(self):
             if self.name == "w0":
-                torch.distributed.broadcast = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+                Shares.checksum_own = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
 
     crew = replicas(Stillborn, "sharded", 1).ends(-signal.SIGKILL, 1)
     assert "process 0 died" in crew.output() and "Traceback" not in crew.output()

@@ -19,9 +19,9 @@ import pytest
 import ringsum.replicas
 import torch
 import torch.distributed as dist
+from ringsum.core.state import Access
 from ringsum.replicas import DataParallel
-from ringsum.replicas import state as shared_state
-from ringsum.replicas.place import Place, group_of
+from ringsum.replicas.place import group_of
 from ringsum.torch import Unsupported
 from ringsum.torch.private import timeout_of
 from torch import nn
@@ -33,8 +33,6 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 def a_replicas_own_groups_wait_as_long_as_the_scripts():
     def script(_):
-        group = dist.new_subgroups(2, timeout=timedelta(hours=2))[0]
-        assert timeout_of(Place(group, own_ranks=False).new_group()) == timedelta(hours=2)
         dist.group.WORLD._get_backend(torch.device("cpu")).options._timeout = timedelta(hours=3)
         assert timeout_of(group_of(2, torch.device("cpu"))) == timedelta(hours=3)
 
@@ -464,13 +462,9 @@ def a_failure_inside_the_first_copy_ends_all_and_is_named(victim, method):
     def fail(*_):
         raise MemoryError("no room for the copy")
 
-    def broadcast(processes, access, nbytes, usual=shared_state.broadcast):
-        setattr(access, method, fail)
-        usual(processes, access, nbytes)
-
     def script(rank):
         if rank == int(victim):
-            shared_state.broadcast = broadcast
+            setattr(Access, method, fail)
         module, optimizer = build("whole")
         nn.init.normal_(module[0].weight)
         DataParallel(module, optimizer, replica=replica())

@@ -2,13 +2,14 @@
 
 import json
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
 
 from ringsum.checkpoints import state
+from ringsum.checkpoints.blocks import Block, runs, values_in, whole
 from ringsum.checkpoints.errors import Changed, NotFinite
 from ringsum.core.buffers import Buffer, Bytes, write
 
@@ -48,19 +49,23 @@ class Spec(NamedTuple):
     is_weight: bool = False
     aliases: Sequence[str] = ()
     is_sharded: bool = False
+    blocks: Sequence[Block] = ()
+    """Each process's. Earlier releases listed none, and gave each an equal run of rows."""
 
     @property
     def nbytes(self) -> int:
         return math.prod(self.shape) * DTYPES[self.dtype].size
 
     def span(self, rank: int, processes: int) -> tuple[int, int]:
-        """The bytes of one process's shard."""
+        """The bytes that one process saves."""
+        if self.blocks:
+            return 0, values_in(self.blocks[rank]) * DTYPES[self.dtype].size
         each = -(-self.shape[0] // processes) * math.prod(self.shape[1:]) * DTYPES[self.dtype].size
         return min(rank * each, self.nbytes), min((rank + 1) * each, self.nbytes)
 
 
 class Piece(NamedTuple):
-    """A range of one tensor's bytes."""
+    """A range of one tensor's bytes, or of the block of it that the file's owner has saved."""
 
     tensor: int
     start: int
@@ -125,8 +130,8 @@ class Layout:
         if not any(spec.is_sharded for spec in specs):
             each = sum(spec.nbytes for spec in specs) // (writers * SLICE_BYTES) + 1
             return cls(header, specs, [writers * each])
-        whole, *shards = (_bytes(lane) // SLICE_BYTES + 1 for lane in _lanes(specs, processes + 1))
-        return cls(header, specs, [whole, *(max(n, -(-writers // processes)) for n in shards)])
+        shared, *shards = (_bytes(lane) // SLICE_BYTES + 1 for lane in _lanes(specs, processes + 1))
+        return cls(header, specs, [shared, *(max(n, -(-writers // processes)) for n in shards)])
 
     @classmethod
     def from_index(cls, index: bytes) -> "Layout":
@@ -139,8 +144,10 @@ class Layout:
         """All of a file that comes before its pieces."""
         metadata = {"ringsum": str(FORMAT)}
         if number:
-            return safetensors_head(map(self._spec_of, self.pieces[number]), metadata)
-        metadata |= {"slices": " ".join(map(str, self._slices)), "tensors": json.dumps(self.specs)}
+            specs = (self._spec_of(number, piece) for piece in self.pieces[number])
+            return safetensors_head(specs, metadata)
+        tensors = json.dumps([spec if spec.blocks else spec[:-1] for spec in self.specs])
+        metadata |= {"slices": " ".join(map(str, self._slices)), "tensors": tensors}
         header = Spec("header", "uint8", [len(self.header)])
         return safetensors_head([header], metadata) + self.header
 
@@ -150,28 +157,24 @@ class Layout:
 
     def concerns(self, number: int, buffers: Sequence[Buffer]) -> bool:
         """Whether a file has anything for the process whose buffers these are."""
-        return any(
-            not isinstance(buffer := buffers[tensor], state.Shard) or buffer.overlap(start, stop)
-            for tensor, start, stop in self.pieces[number]
-        )
+        return any(any(self._runs(number, *piece, buffers)) for piece in self.pieces[number])
 
     def buffers_in(self, target: state.State) -> Sequence[Buffer]:
         buffers = target.prepare(self.header)
-        if [buffer.nbytes for buffer in buffers] != [spec.nbytes for spec in self.specs]:
+        sizes = map(_bytes_held, self.specs, buffers)
+        if len(buffers) != len(self.specs) or [each.nbytes for each in buffers] != [*sizes]:
             raise Changed("the checkpoint's tensors differ in size from this job's")
         return buffers
 
     def scatter(self, file: File, offset: int, data: memoryview, into: Sequence[Buffer]) -> None:
         """Puts in their places the bytes that lie at `offset` in a file."""
-        if not self.concerns(file.number, into):
-            return
         values = np.frombuffer(data, np.uint8)
         at = file.size - self.payload(file.number) - offset
         for tensor, start, stop in self.pieces[file.number]:
-            first, last = max(at, 0), min(at + stop - start, len(values))
-            if first < last:
-                write(into[tensor], start + first - at, values[first:last])
-            at += stop - start
+            base, at = at - start, at + stop - start
+            first, last = max(start, -base), min(stop, len(values) - base)
+            for place, to, length in self._runs(file.number, tensor, first, last, into):
+                write(into[tensor], to, values[base + place : base + place + length])
 
     def check_finite(self, number: int, data: Bytes) -> None:
         at = len(data) - self.payload(number)
@@ -186,20 +189,43 @@ class Layout:
                 if (words & mask).max() == mask:
                     raise NotFinite(f"{spec.name} holds a NaN or an infinity")
 
-    def _spec_of(self, piece: Piece) -> Spec:
-        spec = self.specs[piece.tensor]
+    def _block(self, number: int, tensor: int) -> Block:
+        spec, owner = self.specs[tensor], self.owners[number]
+        return spec.blocks[owner] if spec.blocks and owner is not None else whole(spec.shape)
+
+    def _runs(
+        self, number: int, tensor: int, start: int, stop: int, into: Sequence[Buffer]
+    ) -> Iterator[tuple[int, int, int]]:
+        if start < stop:
+            spec, source = self.specs[tensor], self._block(number, tensor)
+            yield from runs(source, _held(spec, into[tensor]), DTYPES[spec.dtype].size, start, stop)
+
+    def _spec_of(self, number: int, piece: Piece) -> Spec:
+        spec, block = self.specs[piece.tensor], self._block(number, piece.tensor)
+        if spec.blocks:
+            name = f"{spec.name}[{','.join(f'{start}:{stop}' for start, stop in block)}]"
+            spec = Spec(name, spec.dtype, [stop - start for start, stop in block])
         if piece.stop - piece.start == spec.nbytes:
             return spec
         first, last = (at // DTYPES[spec.dtype].size for at in (piece.start, piece.stop))
         return Spec(f"{spec.name}[{first}:{last}]", spec.dtype, [last - first])
 
 
+def _held(spec: Spec, buffer: Buffer) -> Block:
+    return buffer.block if isinstance(buffer, state.Shard) else whole(spec.shape)
+
+
+def _bytes_held(spec: Spec, buffer: Buffer) -> int:
+    return values_in(_held(spec, buffer)) * DTYPES[spec.dtype].size
+
+
 def _lanes(specs: Sequence[Spec], count: int) -> list[list[Piece]]:
     """The bytes that all processes hold, and then those that each holds alone."""
-    whole = [Piece(at, 0, spec.nbytes) for at, spec in enumerate(specs) if not spec.is_sharded]
+    shared = [Piece(at, 0, spec.nbytes) for at, spec in enumerate(specs) if not spec.is_sharded]
     sharded = [(at, spec) for at, spec in enumerate(specs) if spec.is_sharded]
     ranks = range(count - 1)
-    return [whole, *([Piece(at, *s.span(rank, len(ranks))) for at, s in sharded] for rank in ranks)]
+    spans = ([Piece(at, *s.span(rank, len(ranks))) for at, s in sharded] for rank in ranks)
+    return [shared, *spans]
 
 
 def _cut(specs: Sequence[Spec], spans: Sequence[Piece], count: int) -> list[list[Piece]]:

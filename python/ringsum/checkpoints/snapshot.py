@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Iterable, Iterator, Set
-from dataclasses import replace
 
 import numpy as np
 
@@ -41,11 +40,10 @@ class Snapshot:
         header, tensors = source.tensors()
         if odd := next((each for each in tensors if each.dtype not in DTYPES), None):
             raise Refused(f"{odd.name} is {odd.dtype}, which safetensors cannot hold")
+        saved = (t.buffer.saved if isinstance(t.buffer, state.Shard) else () for t in tensors)
         specs = [
-            Spec(
-                t.name, t.dtype, t.shape, t.is_weight, t.aliases, isinstance(t.buffer, state.Shard)
-            )
-            for t in tensors
+            Spec(t.name, t.dtype, t.shape, t.is_weight, t.aliases, bool(blocks), blocks)
+            for t, blocks in zip(tensors, saved, strict=True)
         ]
         self._buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
         self._layout = Layout.for_writers(header, specs, writers, processes)
@@ -138,8 +136,6 @@ def _threads_beside_work() -> int:
 
 
 def _copy(buffer: Buffer) -> Buffer:
-    if isinstance(buffer, state.Shard):
-        return replace(buffer, own=_copy(buffer.own))
     return _joined(read(buffer, 0, buffer.nbytes), np.empty(buffer.nbytes, np.uint8))
 
 

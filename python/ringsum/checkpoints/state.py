@@ -7,6 +7,7 @@ from typing import Any, Protocol, TypeVar
 
 from numpy.typing import NDArray
 
+from ringsum.checkpoints.blocks import Block
 from ringsum.checkpoints.errors import Changed
 from ringsum.core.buffers import Buffer, Bytes, flat, read, write
 
@@ -25,26 +26,22 @@ class Replica(Protocol):
 
 @dataclass(frozen=True)
 class Shard:
-    """A buffer of `nbytes`, of which this process holds only `own`, from `start` on.
-
-    Processes hold equal runs of its rows, as `torch.chunk` cuts them. It is saved as a whole one.
-    """
+    """The bytes of one block of a tensor, which is all that this process holds of it."""
 
     own: Buffer
-    start: int
-    nbytes: int
+    block: Block
+    saved: Sequence[Block]
+    """The block that each process saves. They cover the tensor once."""
 
-    def overlap(self, start: int, stop: int) -> range:
-        return range(max(start, self.start), min(stop, self.start + self.own.nbytes))
+    @property
+    def nbytes(self) -> int:
+        return self.own.nbytes
 
     def read(self, start: int, stop: int, /) -> Bytes:
-        (values,) = read(self.own, start - self.start, stop - self.start)
-        return values
+        return next(read(self.own, start, stop))
 
     def write(self, start: int, values: Bytes, /) -> None:
-        """What other processes hold is passed over."""
-        if ours := self.overlap(start, start + len(values)):
-            write(self.own, ours.start - self.start, values[ours.start - start : ours.stop - start])
+        write(self.own, start, values)
 
 
 @dataclass(frozen=True)

@@ -67,7 +67,8 @@ class Job:
         max_dropped: How many batches an epoch may lose because they fail on two workers.
         max_added: Room for `job.add`, in values. An integer takes six.
         quorum_timeout: Seconds to wait while too few workers are within reach.
-        replica: The default process group, if it is one server's processes. They are one worker.
+        replica: The default process group, if it is one server's processes, or a `DeviceMesh` of
+            them. They are one worker. Those along the dimension "tp" work on the same batches.
         options: For `ringsum.join`, such as `compression` or `min_workers`.
     """
 
@@ -132,7 +133,7 @@ class Job:
             )
         self._parameters = _summed(model, self._optimizers)
         if self._replica:
-            self._replica.check(self._parameters, loss_scale, start_from)
+            self._replica.check(self._parameters, loss_scale)
         else:
             check_parameters(self._parameters)
         for name, each in (own | declared).items():
@@ -278,8 +279,8 @@ class Job:
             step_seconds,
             bool(two_rounds),
             **self._settings,
-            processes=replica.size if replica else 1,
-            rank=replica.rank if replica else 0,
+            processes=replica.seats if replica else 1,
+            rank=replica.seat if replica else 0,
         )
         if carry:
             raise JobError("replace carry=True by two_rounds=True. The checkpoints resume with it")

@@ -274,7 +274,7 @@ class Machine:
             if not Drill.ordered():  # A drill goes on, to show what a fault would lose.
                 check_schedulers_declared(self.recipe.objects)
             if self.recipe.start_from:
-                place = start_from.load(self.recipe)
+                place = start_from.load(self.recipe, self.state)
                 self._hyperparameters.note_loaded_rates()
                 self._go_to(place, ring)
             self.tasks.schedule_start()

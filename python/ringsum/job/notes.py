@@ -68,8 +68,11 @@ class Note:
     """Of a replica's note: those of its processes."""
 
 
-def joined(notes: Sequence[Note], *, is_sharded: bool) -> Note:
-    """A replica's note, from its processes'. It plays only if none of them has given up."""
+def joined(notes: Sequence[Note], seats: int, *, is_sharded: bool) -> Note:
+    """A replica's note, from its processes', of which the first have the `seats`.
+
+    It plays only if none of them has given up.
+    """
     flags = reduce(or_, (int(note.flags) for note in notes))
     if not all(note.flags & Flag.PLAYED or note.is_idle for note in notes):
         flags &= ~int(Flag.PLAYED)
@@ -89,7 +92,7 @@ def joined(notes: Sequence[Note], *, is_sharded: bool) -> Note:
         tuple(number_of(*part) % (1 << 16) for part in parts),
         max(note.logged for note in notes),
         details=details,
-        parts=notes,
+        parts=notes[:seats],
     )
 
 

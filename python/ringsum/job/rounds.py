@@ -130,7 +130,7 @@ class Rounds:
             own |= {"desk": self._requests.desk, "repeats_work": True}
             if options.get("record") is None and not os.getenv("RINGSUM_RECORD"):
                 own["record"] = f"{self._checkpoints.folder.location}/"
-            if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
+            if (replica.is_alone and not replica.seat) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
             joining = sizes, quorum_timeout, {**options, **own, "when_stuck": self._survive}

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import zipfile
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -10,6 +11,7 @@ from torch.nn.modules.utils import consume_prefix_in_state_dict_if_present
 
 from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.recipe import Recipe
+from ringsum.job.state import State
 from ringsum.torch.states import former_types, load_into, state_of
 
 logger = logging.getLogger("ringsum")
@@ -27,9 +29,9 @@ class Place(NamedTuple):
     is_exact: bool
 
 
-def load(recipe: Recipe) -> Place:
+def load(recipe: Recipe, state: State) -> Place:
     """Puts the script's checkpoint into the job's objects."""
-    saved = read(recipe.start_from)
+    saved = read(recipe.start_from, is_mapped=type(state) is not State)
     if unknown := sorted(map(str, saved.keys() - {*recipe.objects, *_PLACES})):
         raise JobError(
             f"start_from has {', '.join(unknown[:8])}, and this job has places only for "
@@ -52,7 +54,7 @@ def load(recipe: Recipe) -> Place:
             if name == "model" and saved[name].keys() != state_of(each).keys():
                 consume_prefix_in_state_dict_if_present(saved[name], "module.")
             former |= former_types([(each, saved[name])])
-            load_into(each, saved[name], None, former)
+            load_into(each, state.cut(name, saved[name]), None, former)
     rates = [group.get("lr") for each in recipe.optimizers for group in each.param_groups]
     logger.warning(
         "the job goes on from start_from, at step %d and the start of epoch %d, with the rates %s",
@@ -61,11 +63,13 @@ def load(recipe: Recipe) -> Place:
     return place
 
 
-def read(source: Any) -> Mapping[str, Any]:
+def read(source: Any, *, is_mapped: bool = False) -> Mapping[str, Any]:
+    """A file that `is_mapped` costs a process only the memory for its own shards."""
     with blaming("reading start_from"):
         is_path = isinstance(source, str | os.PathLike)
         path = os.path.expanduser(source) if is_path else ""
-        saved = torch.load(path, "cpu", weights_only=True) if is_path else source()
+        mmap = is_mapped and zipfile.is_zipfile(path)
+        saved = torch.load(path, "cpu", weights_only=True, mmap=mmap) if is_path else source()
     if not isinstance(saved, Mapping):
         raise JobError(f"start_from must give a dict of states, and gave a {type(saved).__name__}")
     return saved

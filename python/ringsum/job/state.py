@@ -80,6 +80,10 @@ class State:
         aliases = tuple(packer.aliases.get(path, ()))
         return checkpoints.Tensor(path, *form, is_exposed or is_moment, aliases, is_exposed)
 
+    def cut(self, name: str, saved: Any) -> Any:
+        """This process's part of an object's state that was saved whole."""
+        return saved
+
     def check(self) -> None:
         """After the first step, when the optimizers have made their tensors."""
         self.tensors()

@@ -10,7 +10,7 @@ import numpy as np
 from ringsum.core.calls import Calls
 from ringsum.core.collectives import TIMEOUT, Collectives
 from ringsum.core.ring import Ring
-from ringsum.replicas.ring import SharedRing
+from ringsum.replicas.ring import LockstepRing
 from ringsum.replicas.writing import ReplicaWriter
 
 _COMBINE: dict[str, np.ufunc] = {
@@ -22,7 +22,7 @@ Gathered = tuple[list[tuple[list[str], bytes]], bytes | None]
 
 
 class ReplicaCollectives(Collectives):
-    def __init__(self, ring: SharedRing, failure_timeout: float) -> None:
+    def __init__(self, ring: LockstepRing, failure_timeout: float) -> None:
         every = _EveryProcess(ring)
         super().__init__(Calls(cast(Ring, every), every.names))
         self.leads = ring.name == self.leader
@@ -37,7 +37,7 @@ class _EveryProcess:
 
     lockstep = True
 
-    def __init__(self, ring: SharedRing) -> None:
+    def __init__(self, ring: LockstepRing) -> None:
         self._ring, self.close = ring, ring.close
         self.name = process_name(ring.name, ring.processes.rank)
         sizes = ring.processes.call("the start of the collectives", self._sizes)

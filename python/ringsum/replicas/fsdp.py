@@ -69,14 +69,32 @@ def has_own_divisor(sharded: Any) -> bool:
     return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
 
 
+def meshes_of(sharded: Any) -> dict[object, list[int]]:
+    """For each parameter, the processes whose gradients it averages."""
+    pairs = ((group, group.mesh_info.mesh.mesh.flatten().tolist()) for group in _groups_of(sharded))
+    return {each.sharded_param: ranks for group, ranks in pairs for each in group.fsdp_params}
+
+
+def unusable_setting(sharded: Any, batches: int) -> str | None:
+    """One with which `announcing` would miss a collective, or the mean not be of `batches`."""
+    if has_own_divisor(sharded):
+        return "set_gradient_divide_factor, since it divides by the batches' weight. Take that out"
+    for group in _groups_of(sharded):
+        if group.post_forward_mesh_info not in (None, group.mesh_info):
+            return "a number as reshard_after_forward. Give True or False"
+        if getattr(group.mesh_info, "shard_mesh_size", 1) == 1 < batches:
+            return "a mesh that only replicates. Shard over it, or leave the model whole"
+    return None
+
+
 def reset(sharded: Any) -> None:
     """After an exception in a pass. A root does it for all its layers."""
     if sharded._get_fsdp_state()._is_root:
         sharded.reset_iter_state()
 
 
-Announce = Callable[[torch.Tensor, int], None]
-"""Is given a collective's input, and the number of processes in it."""
+Announce = Callable[[torch.Tensor], None]
+"""Is given a collective's input."""
 
 
 @contextmanager
@@ -99,7 +117,7 @@ class _Announced:
         self._collective, self._announce, self.allocate = collective, announce, collective.allocate
 
     def __call__(self, output_tensor: Any, input_tensor: Any, group: Any, **options: Any) -> Any:
-        self._announce(input_tensor, group.size())
+        self._announce(input_tensor)
         try:
             return self._collective(output_tensor, input_tensor, group, **options)
         except RuntimeError as error:  # Or the batch would be blamed for it.

@@ -41,11 +41,12 @@ class HookState(hook.HookState):
     ) -> tuple[Exchange, Collectives]:
         if dist.get_world_size(model.process_group) != dist.get_world_size():
             raise Unsupported("with replica=, the DDP must still be over the default group")
-        place = Place(group_of(self._replica, check_parameters(parameters)), own_ranks=False)
-        exchange = ReplicaExchange(place, Layout(model.module, (), place.group), parameters)
-        collectives = exchange.join(model.module, {}, quorum_timeout, settings)
+        device = check_parameters(parameters)
+        place = Place(group_of(self._replica, device), device, own_ranks=False)
+        held = Layout(model.module, (), place.group)
+        exchange = ReplicaExchange(place, held, parameters, {}, quorum_timeout, settings)
         self._processes = exchange.processes
-        return cast(Exchange, exchange), collectives
+        return cast(Exchange, exchange), exchange.collectives
 
     def save(self, state: Any, path: PathLike, **options: Any) -> Saved:
         """As `ringsum.replicas.DataParallel.save`."""

@@ -18,7 +18,7 @@ from ringsum.torch.support import check_parameters
 class Layout:
     def __init__(self, module: nn.Module, optimizers: Sequence[Any], group: Any) -> None:
         ranks = dist.get_process_group_ranks(group)
-        self.sharded = fsdp.sharded_modules(module)
+        self.module, self.sharded = module, fsdp.sharded_modules(module)
         self.zero = [each for each in optimizers if is_zero_redundancy(each)]
         self.marks: list[str] = []
         """Tensors to add to the job's, whose names tell `join` how the state is split."""

@@ -17,6 +17,7 @@ from ringsum.core.step import Array
 from ringsum.replicas import fsdp, layout
 from ringsum.replicas.exchange import ReplicaExchange
 from ringsum.replicas.place import Place, group_of
+from ringsum.replicas.shards import block_of
 from ringsum.replicas.writing import ReplicaWriter, whole
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.errors import Unsupported
@@ -52,7 +53,7 @@ class DataParallel(parallel.DataParallel):
         **settings: Any,
     ) -> None:
         device = next((each.device for each in module.parameters()), torch.device("cpu"))
-        self._place = place = Place(group_of(replica, device), own_ranks)
+        self._place = place = Place(group_of(replica, device), device, own_ranks)
         self._layout = layout.Layout(module, as_list(optimizer), place.group)
         self._weighed: float | None = None
         self._check_scaler(settings.get("scaler"))
@@ -128,10 +129,10 @@ class DataParallel(parallel.DataParallel):
         self._trained = [*parameters.values()]
         for optimizer in self._layout.zero:
             self._replica.add_optimizer(optimizer.optim)
-        exchange = ReplicaExchange(self._place, self._layout, parameters)
-        collectives = exchange.join(self.module, metadata_sizes, self.quorum_timeout, settings)
+        terms = metadata_sizes, self.quorum_timeout, settings
+        exchange = ReplicaExchange(self._place, self._layout, parameters, *terms)
         self._processes = exchange.processes
-        return cast(Exchange, exchange), collectives
+        return cast(Exchange, exchange), exchange.collectives
 
     def follow(self, follower: Follower) -> None:
         if self._layout.sharded:
@@ -155,8 +156,7 @@ class DataParallel(parallel.DataParallel):
         """That of the whole model, however it is sharded. Every shard has a part in it."""
         if not self._layout.sharded:
             return super().digest()
-        own = [_sample(each, self._processes.rank, self._processes.size) for each in self._trained]
-        return self._processes.call("ringsum_state", _digest, own)
+        return self._processes.call("ringsum_state", _digest, [*map(_sample, self._trained)])
 
     @torch.compiler.disable
     def _after_forward(self, _module: object, _inputs: object, output: object) -> None:
@@ -187,15 +187,11 @@ def _digest(parts: list[list[tuple[Array, Array]]]) -> int:
     return zlib.crc32(np.concatenate(samples).data)
 
 
-def _sample(parameter: Any, rank: int, size: int) -> tuple[Array, Array]:
+def _sample(parameter: Any) -> tuple[Array, Array]:
     """Of the values that `checkpoint.digest` takes, this shard's: their places, and themselves."""
-    count, dimension = parameter.numel(), parameter.placements[0].dim
-    places = np.arange(0, count, 1 + count // checkpoint.VALUES_SAMPLED)
-    if not count:
-        return places, np.empty(0, np.float32)
+    places = np.arange(0, parameter.numel(), 1 + parameter.numel() // checkpoint.VALUES_SAMPLED)
     indices = np.stack(np.unravel_index(places, parameter.shape))
-    rows = -(-parameter.shape[dimension] // size)
-    is_ours = indices[dimension] // rows == rank
-    indices[dimension] -= rank * rows
-    values = private.local(parameter).detach()[tuple(torch.from_numpy(indices[:, is_ours]))]
-    return places[is_ours], values.float().cpu().numpy()
+    starts, stops = np.array(block_of(parameter)).T[..., None]
+    is_ours = ((starts <= indices) & (indices < stops)).all(0)
+    own = private.local(parameter).detach()[tuple(torch.from_numpy(indices - starts)[:, is_ours])]
+    return places[is_ours], own.float().cpu().numpy()

@@ -31,15 +31,15 @@ _assumes_one_size = False
 class Place:
     """Every process of the default group makes one, at the same point."""
 
-    def __init__(self, replica: Any, own_ranks: bool) -> None:
+    def __init__(self, replica: Any, device: torch.device, own_ranks: bool) -> None:
         if not dist.is_initialized() or dist.get_backend(replica) == backend.NAME:
             raise Unsupported("a replica needs a process group on nccl or gloo, so make that first")
         self.group: Any = replica or dist.group.WORLD
-        self.size = dist.get_world_size(replica)
+        self.size, self.device = dist.get_world_size(replica), device
         self.is_separate = _is_separate()
         own = tuple(dist.get_process_group_ranks(self.group))
         if self.is_separate:
-            self._replicas, (self.index, self.count) = [own], _separate_place()
+            replicas, (self.index, self.count) = [own], _separate_place()
             if self.count > 1 and not own_ranks:
                 raise Unsupported(
                     "in this launch RANK and torch.distributed cover only one replica, so "
@@ -51,28 +51,27 @@ class Place:
         elif replica is None:
             raise Unsupported(f"nothing says which processes are a replica. {_NAME_THE_REPLICA}")
         else:
-            said: list[Any] = [None] * dist.get_world_size()
-            dist.all_gather_object(said, own)
-            self._replicas = sorted({*said})
-            self.index, self.count = self._replicas.index(own), len(self._replicas)
-        if [*chain(*self._replicas)] != [*range(dist.get_world_size())]:
+            replicas = sorted({*self.gather(own, dist.group.WORLD)})
+            self.index, self.count = replicas.index(own), len(replicas)
+        if [*chain(*replicas)] != [*range(dist.get_world_size())]:
             raise Unsupported(
                 "replicas must divide the default group into runs of consecutive ranks, and these "
-                f"begin with {self._replicas[:4]}"
+                f"begin with {replicas[:4]}"
             )
 
-    def settings(self, given: Mapping[str, Any], device: torch.device) -> dict[str, Any]:
+    def gather(self, own: object, group: Any) -> list[Any]:
+        """Through the model's device, which need not be the current one."""
+        said: list[Any] = [None] * dist.get_world_size(group)
+        with torch.cuda.device(self.device if self.device.type == "cuda" else -1):
+            dist.all_gather_object(said, own, group)
+        return said
+
+    def settings(self, given: Mapping[str, Any]) -> dict[str, Any]:
         """For `join`."""
         settings = {"rank": self.index, "workers": self.count, **given}
         if self.is_separate:  # Any other way in is refused there, for want of a name.
             return {"name": launchers.place().name, **settings}
-        return placed(settings, None, device)
-
-    def new_group(self, backend: str | None = None) -> Any:
-        """Another of this replica's processes, apart from the script's own collectives."""
-        ranks = [[*each] for each in self._replicas]
-        backend = backend or dist.get_backend(self.group)
-        return dist.new_subgroups_by_enumeration(ranks, _timeout(self.group), backend)[0]
+        return placed(settings, None, self.device)
 
 
 def group_of(replica: Any, device: torch.device) -> Any:
@@ -84,17 +83,20 @@ def group_of(replica: Any, device: torch.device) -> Any:
             f"replica= must be a process group, or a number that divides the job's "
             f"{dist.get_world_size()} processes, and is {replica!r}"
         )
-    kind = None
+    world: Any = dist.group.WORLD
     if dist.get_backend() == backend.NAME:
         kind = "nccl" if device.type == "cuda" else "gloo"
-    return dist.new_subgroups(replica, timeout=_timeout(dist.group.WORLD), backend=kind)[0]
-
-
-def _timeout(group: Any) -> timedelta:
-    """The script's own, which a new group would not inherit."""
-    if dist.get_backend(group) == backend.NAME:
-        return timedelta(seconds=group.collectives.timeout)
-    return private.timeout_of(group)
+        timeout = timedelta(seconds=world.collectives.timeout)
+    else:
+        kind, timeout = dist.get_backend(), private.timeout_of(world)
+    first = dist.get_rank() // replica * replica
+    # While it has a device, NCCL would split the job's communicator, which takes all its processes.
+    bound, world.bound_device_id = world.bound_device_id, None
+    try:
+        ranks = [*range(first, first + replica)]
+        return dist.new_group(ranks, timeout, kind, use_local_synchronization=True, device_id=bound)
+    finally:
+        world.bound_device_id = bound
 
 
 def rank() -> int:

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from multiprocessing import connection, reduction
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar, cast
 
 import psutil
 import torch.distributed as dist
@@ -46,10 +46,8 @@ class Processes:
     def __init__(
         self, name: str, place: Place, patience: float, hang: float = math.inf, code: int = LOST
     ) -> None:
-        self.name, self.place, self._code = name, place, code
+        self.name, self.group, self.device, self._code = name, place.group, place.device, code
         self.rank, self.size = dist.get_rank(place.group), place.size
-        self.group = place.new_group("gloo")
-        """For tensors on the CPU."""
         self._is_closed = self._is_lost = self._is_in_call = False
         self.is_left_behind: Callable[[], bool] = bool
         self._shared_bytes = 0
@@ -58,7 +56,7 @@ class Processes:
         self.lines: list[socket.socket] = []
         """Beside each link, a socket for `Gradients` to take over."""
         self.at_close = ExitStack()
-        pids = self._connect()
+        pids = self._connect(place)
         self._calls = self.share(8 * self.size).cast("q")
         """How many each process has come to."""
         self._has_failed = {rank: threading.Event() for rank in self._links}
@@ -66,7 +64,7 @@ class Processes:
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._sending = threading.Lock()
         _open.add(self)
-        _kept.append((place, self.group))
+        _kept.append(self.group)
         at_exit(_end_all)  # Now, so that it runs before whatever the set-up registered.
         for rank in self._links:
             threading.Thread(target=self._listen, args=(rank,), daemon=True).start()
@@ -104,6 +102,12 @@ class Processes:
 
     def gather(self, what: str, own: T) -> list[T]:
         return self.call(what, lambda parts: parts, own)
+
+    def take(self, what: str, own: T, source: int) -> T:
+        """What the process `source` has brought. Each may name another."""
+        return cast(
+            T, self.call(what, lambda all: _Each(all[at][0] for _, at in all), (own, source))
+        )
 
     def ask(self, ranks: range, servant: object, method: str, *args: object) -> list[Any]:
         """Those processes all run it at once."""
@@ -176,11 +180,13 @@ class Processes:
             result = None, Unsupported(f"{self.name}: {how}. All must do the same")
         else:
             result = _attempt(work, [part for _, part in calls.values()])
+        each = result[0]
+        results = [(own, None) for own in each] if isinstance(each, _Each) else [result] * self.size
         for rank in self._links:
-            self._send(rank, "result", result)
+            self._send(rank, "result", results[rank])
         if strays:
             self.close()
-        return result
+        return results[0]
 
     def _follow(self, what: str, own: object, servant: object) -> Any:
         self._send(0, what, own)
@@ -244,11 +250,10 @@ class Processes:
                         process.kill()
                     self.exit(f"process {rank} has hung for {hang:g} s")
 
-    def _connect(self) -> list[int]:
+    def _connect(self, place: Place) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)
         with connection.Listener(address, "AF_UNIX", self.size, key) as listener:
-            found: list[Any] = [None] * self.size
-            dist.all_gather_object(found, (_machine(), os.getpid(), address, key), self.group)
+            found = place.gather((_machine(), os.getpid(), address, key), self.group)
             places, pids, addresses, keys = zip(*found, strict=True)
             if len(set(places)) > 1:
                 raise Unsupported(
@@ -274,6 +279,10 @@ class Processes:
         for line in self.lines:
             line.settimeout(None)
         return list(pids)
+
+
+class _Each(list[Any]):
+    """A call's results, by process."""
 
 
 def _machine() -> tuple[str, ...]:

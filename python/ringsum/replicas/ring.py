@@ -3,80 +3,116 @@
 A question is answered as of the last call that they made together, so any process may ask alone.
 """
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
 from ringsum.core.errors import BadInput
 from ringsum.core.ring import Ring
-from ringsum.core.step import Array, Report, Step
-from ringsum.replicas.owed import SharedOwed, outline
+from ringsum.core.step import Report, Step
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.room import Room
+from ringsum.replicas.state import Shares
 
-_FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "members_by_rank", "run_id")
-_CHANGING = (
-    "next_step",
-    "model_step",
-    "bytes_sent",
-    "write_offs",
-    "schedule",
-    "is_owed_round_next",
-    "is_plain_step_next",
-)
 T = TypeVar("T")
 
 
-class SharedRing:
-    """As much of a `Ring` as `DataParallel` and its scripts use."""
+def together(method: str, what: str) -> Any:
+    """A method of the ring that all the processes call, and the first runs."""
+    return lambda ring, *a, **k: ring.call(what, lambda _: getattr(ring.real, method)(*a, **k))
 
-    lockstep, behind, is_sitting_out, joined_late = True, 0, False, False
+
+def by_the_first(method: str) -> Any:
+    """A method of the ring that does nothing in the other processes."""
+    return lambda ring, *a, **k: ring.real and getattr(ring.real, method)(*a, **k)
+
+
+class RingView:
+    """All processes make the same calls, in one order. In any, a copy may be given or taken."""
+
+    FIXED: tuple[str, ...] = ("name", "bits", "tensor_bits", "shapes", "run_id")
+    CHANGING: tuple[str, ...] = ("next_step", "bytes_sent", "is_owed_round_next")
     name: str
-    is_owed_round_next: bool
-    is_plain_step_next: bool
     shapes: dict[str, tuple[int, ...]]
-    members: tuple[str, ...]
-    members_by_rank: tuple[str, ...]
+    is_owed_round_next: bool
 
-    def __init__(self, processes: Processes, state: object, join: Callable[[], Ring]) -> None:
-        """While the first process joins, each of the others serves its `state`."""
-        self.processes = processes
-        self.last_outcome: Step | BadInput | None = None
+    def __init__(
+        self, processes: Processes, shares: Shares | None, join: Callable[[], Ring]
+    ) -> None:
+        self.processes, self._shares = processes, shares
         self.real = cast(Ring, None)
         """On the first process."""
-        self._state: dict[str, Any] = {}
-        self._owed = SharedOwed(processes)
 
         def start(_: object) -> dict[str, Any]:
             self.real = join()
-            return {key: getattr(self.real, key) for key in _FIXED} | self._look()
+            return {key: getattr(self.real, key) for key in self.FIXED}
 
-        vars(self).update(processes.call("the start", start, servant=state))
+        vars(self).update(self.serve("the start", start))
+        self._owed = Room(processes, 4 * sum(map(math.prod, self.shapes.values())))
 
-    def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
-        """As `Processes.call`, for what moves the ring."""
-        result, seen = self.processes.call(what, lambda parts: (work(parts), self._look()), own)
+    def serve(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
+        """As `Processes.call`, for work on the ring."""
+
+        def lead(parts: list[Any]) -> tuple[T, dict[str, Any]]:
+            return work(parts), {key: getattr(self.real, key) for key in self.CHANGING}
+
+        try:
+            result, seen = self.processes.call(what, lead, own, self._shares)
+        finally:
+            if self._shares:
+                self._shares.release()
         vars(self).update(seen)
-        self._state = self._owed.fill(self._state, lambda: self.real.state_dict())
         return result
 
-    def request_flush(self, step: int | None = None) -> None:
-        if self.real is not None:
-            self.real.request_flush(step)
+    call = serve
+    request_owed_round = by_the_first("request_owed_round")
+    load_state_dict = together("load_state_dict", "loading ringsum_state")
 
-    def request_owed_round(self) -> None:
-        if self.real is not None:
-            self.real.request_owed_round()
+    def leave(self, timeout: float = 60.0, **how: float) -> bool:
+        return self.serve("leave()", lambda _: self.real.leave(timeout, **how))
+
+    def _put_state(self) -> dict[str, Any]:
+        """On the first process. The owed sum is large, so it goes through shared memory."""
+        state = self.real.state_dict()
+        return state | {"owed": self._owed.put(state["owed"])} if "owed" in state else state
+
+    def _get_state(self, state: Mapping[str, Any]) -> dict[str, Any]:
+        return {**state, "owed": self._owed.get(state["owed"])} if "owed" in state else {**state}
+
+
+class LockstepRing(RingView):
+    """As much of a `Ring` as `DataParallel` and its scripts use."""
+
+    FIXED = (*RingView.FIXED, "members", "members_by_rank")
+    CHANGING = (*RingView.CHANGING, "model_step", "write_offs", "schedule", "is_plain_step_next")
+    lockstep, behind, is_sitting_out, joined_late = True, 0, False, False
+    members_by_rank: tuple[str, ...]
+    last_outcome: Step | BadInput | None = None
+
+    def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
+        """For what moves the ring."""
+
+        def lead(parts: list[Any]) -> tuple[T, dict[str, Any], Step | BadInput | None]:
+            result, outcome = work(parts), self.real.last_outcome
+            is_new = outcome is not self.last_outcome  # It is known by its identity.
+            if is_new and isinstance(outcome, Step):
+                make_portable(outcome.report)
+            return result, self._put_state(), outcome if is_new else None
+
+        result, state, outcome = self.serve(what, lead, own)
+        self._state, self.last_outcome = self._get_state(state), outcome or self.last_outcome
+        return result
+
+    request_flush = by_the_first("request_flush")
+    request_plain_step = by_the_first("request_plain_step")
+    make_next_step_plain = together("make_next_step_plain", "a plain step")
+    residuals = together("residuals", "residuals()")
+    _checkpoint_lens = together("_checkpoint_lens", "loading ringsum_state")
 
     def make_owed_round(self, *, asks: bool = False) -> bool:
         is_due = asks or self.is_owed_round_next
         return is_due and self.call("a flush", lambda _: self.real.make_owed_round(asks=asks))
-
-    def request_plain_step(self) -> None:
-        if self.real is not None:
-            self.real.request_plain_step()
-
-    def make_next_step_plain(self) -> None:
-        self.call("a plain step", lambda _: self.real.make_next_step_plain())
 
     def set_model_step(self, step: int) -> None:
         self.model_step = step
@@ -90,35 +126,13 @@ class SharedRing:
         if owed := self._state.get("owed"):
             self._state["owed"] = {name: each for name, each in owed.items() if name not in names}
 
-    def residuals(self) -> dict[str, Array]:
-        return self.call("residuals()", lambda _: self.real.residuals())
-
     def state_dict(self) -> dict[str, Any]:
         return dict(self._state)
-
-    def _checkpoint_lens(self) -> list[int]:
-        return self.call("loading ringsum_state", lambda _: self.real._checkpoint_lens())
-
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        self.call("loading ringsum_state", lambda _: self.real.load_state_dict(state))
-
-    def leave(self, timeout: float = 60.0) -> bool:
-        return self.processes.call("leave()", lambda _: self.real.leave(timeout))
 
     def close(self) -> None:
         self.processes.close()
         if self.real is not None:
             self.real.close()
-
-    def _look(self) -> dict[str, Any]:
-        seen = {key: getattr(self.real, key) for key in _CHANGING}
-        seen["_state"] = outline(self.real.state_dict())
-        # It is known by its identity, so it must be sent only once.
-        if (outcome := self.real.last_outcome) is self.last_outcome:
-            return seen
-        if isinstance(outcome, Step):
-            make_portable(outcome.report)
-        return seen | {"last_outcome": outcome}
 
 
 def make_portable(report: Report) -> None:

@@ -13,7 +13,6 @@ import numpy as np
 from ringsum.core.buffers import DEVICE_BYTES, Buffer, Bytes
 from ringsum.core.state import Access, SharedState, Spread
 from ringsum.replicas.processes import Processes
-from ringsum.replicas.starting import broadcast
 
 
 class Shares(Spread):
@@ -28,6 +27,17 @@ class Shares(Spread):
         self.window = np.frombuffer(processes.share(DEVICE_BYTES), np.uint8)
         """Bytes pass through it, since a socket is several times slower."""
 
+    def start_alike(self) -> None:
+        """All call it, and take the first one's state, as under DDP."""
+
+        def spread(_: object) -> None:
+            if len({*self.ask(self._all, "checksum_own")}) > 1:
+                self.ask(self._all[1:], "prepare_own", [described := self.describe_own()])
+                self._spread(described[1])
+                self.ask(self._all[1:], "finish_own")
+
+        self._processes.call("the first state", spread, servant=self)
+
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         described = self.ask(self._holders, "describe_own")
         return json.dumps(described).encode(), self._parts(described)
@@ -40,7 +50,9 @@ class Shares(Spread):
         return self._parts(described)
 
     def loaded(self) -> None:
-        self.ask(self._all, "finish_own", self._common)
+        self.release()
+        self._spread(self._common)
+        self.ask(self._all, "finish_own")
 
     def checksum(self) -> int:
         """Each process reads its own bytes, and all at once."""
@@ -69,10 +81,14 @@ class Shares(Spread):
     def write_own(self, start: int, length: int) -> None:
         self._access.write(start, self.window[:length])
 
-    def finish_own(self, common: int) -> None:
-        self.release()
-        broadcast(self._processes, self._access, common)
+    def finish_own(self) -> None:
         self._access.finish()
+
+    def _spread(self, nbytes: int) -> None:
+        """The start of the first process's state, into those that the others have prepared."""
+        for start in range(0, nbytes, DEVICE_BYTES):
+            self.read_own(start, stop := min(start + DEVICE_BYTES, nbytes))
+            self.ask(self._all[1:], "write_own", start, stop - start)
 
     def _parts(self, described: list[tuple[str, int]]) -> list[Buffer]:
         return [

@@ -223,11 +223,10 @@ def local(tensor: Any) -> Any:
 
 
 def sharding_of(tensor: Any) -> tuple[list[int], int | None]:
-    """A DTensor's whole shape, and the dimension that is cut, if any."""
-    (placement,) = tensor.placements
-    if not (placement.is_shard() or placement.is_replicate()):
-        raise Unsupported(f"a state_dict holds a DTensor that is {placement}, and cannot be sent")
-    return list(tensor.shape), getattr(placement, "dim", None)
+    """A DTensor's whole shape, and the dimension that its first placement cuts, if any."""
+    if any(each.is_partial() for each in tensor.placements):
+        raise Unsupported("a state_dict holds a DTensor that is Partial; give it its full_tensor()")
+    return list(tensor.shape), getattr(tensor.placements[0], "dim", None)
 
 
 def shard_maker(state: object) -> Callable[[Tensor, list[int], int | None], Tensor]:

@@ -93,7 +93,11 @@ def refuse_orders(f, requests, note):
 
 def load_another_shard(f, state, header):
     rooms = f(state, header)
-    return [replace(each, start=0) if isinstance(each, Shard) else each for each in rooms]
+
+    def moved(shard):
+        return replace(shard, block=[(0, stop - start) for start, stop in shard.block])
+
+    return [moved(each) if isinstance(each, Shard) else each for each in rooms]
 
 
 def lose_a_process(f, exchange, parameter, gradient):

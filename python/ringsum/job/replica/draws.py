@@ -4,28 +4,24 @@ Every process has the same seed there. On a GPU, PyTorch moves each shard's gene
 place. On a CPU it does not, so `randn_like` would give every shard the same noise.
 """
 
-from collections.abc import Iterable
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
 from torch import Tensor
+from torch.distributed.tensor import DTensor, Replicate
 
 from ringsum.torch import private
 
 
-def drawing_whole(sharded: Iterable[torch.nn.Module]) -> AbstractContextManager[object]:
-    firsts = (next(each.parameters(), None) for each in sharded)
-    is_on_cpu = any(each is not None and each.is_cpu for each in firsts)
-    return private.Intercepting(_as_if_whole) if is_on_cpu else nullcontext()
+def drawing_whole(device: torch.device) -> AbstractContextManager[object]:
+    return private.Intercepting(_as_if_whole) if device.type == "cpu" else nullcontext()
 
 
 def _as_if_whole(operator: Any, args: Any, kwargs: Any) -> Any:
     """Runs a random operator on whole tensors, and keeps this process's part of what it gives."""
     if torch.Tag.nondeterministic_seeded not in getattr(operator, "tags", ()):
         return operator(*args, **kwargs)
-    from torch.distributed.tensor import DTensor, Replicate
-
     sharded = [each for each in (*args, *kwargs.values()) if isinstance(each, DTensor)]
     if not sharded:
         return operator(*args, **kwargs)
@@ -36,7 +32,7 @@ def _as_if_whole(operator: Any, args: Any, kwargs: Any) -> Any:
     def part(value: Tensor, like: DTensor) -> DTensor:
         everywhere = DTensor.from_local(value, like.device_mesh, run_check=False)
         fits = value.shape == like.shape
-        kept = [each if fits and each.is_shard() else Replicate() for each in like.placements]
+        kept = [each if fits and not each.is_partial() else Replicate() for each in like.placements]
         return everywhere.redistribute(placements=kept)
 
     with torch.no_grad():

@@ -8,19 +8,21 @@ from typing import Any
 import psutil
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.device_mesh import DeviceMesh
 
 from ringsum.core import launchers
 from ringsum.core.errors import Error, JoinError
 from ringsum.core.settings import resolve
 from ringsum.job.errors import JobError
 from ringsum.job.machine import Parts
-from ringsum.job.recipe import Recipe
 from ringsum.job.replica.exchange import ReplicaExchange
 from ringsum.job.replica.passes import Passes, ShardedTasks, ShardedTraining
-from ringsum.job.replica.state import ShardedState, check_shard
+from ringsum.job.replica.state import ShardedState
+from ringsum.job.replica.teams import Teams
 from ringsum.replicas import fsdp, layout
 from ringsum.replicas.place import Place
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.shards import is_dtensor
 from ringsum.torch import private
 from ringsum.torch.support import check_parameters
 
@@ -36,47 +38,44 @@ _FAILED = 1
 
 class Replica:
     def __init__(self, group: Any, objects: Mapping[str, Any], options: Mapping[str, Any]) -> None:
-        if not dist.is_initialized() or not isinstance(group, dist.ProcessGroup | int):
-            raise JobError("replica= takes a process group or its size, after init_process_group()")
+        if not dist.is_initialized() or not isinstance(group, dist.ProcessGroup | DeviceMesh | int):
+            raise JobError(
+                "replica= takes a process group, its size or a DeviceMesh, after "
+                "init_process_group()"
+            )
         if (group if isinstance(group, int) else group.size()) != dist.get_world_size():
             raise JobError(_OWN_GROUP)
-        group = dist.group.WORLD
-        self._place = Place(group, own_ranks=True)
+        device = next(objects["model"].parameters()).device
+        self._place = Place(dist.group.WORLD, device, own_ranks=True)
         is_in_fleet = options.get("coordinator") or any(map(os.getenv, _OF_A_FLEET))
         if is_in_fleet and not self._place.is_separate:
             raise JobError(_OWN_GROUP)
-        self.rank, self.size = group.rank(), group.size()
         self.is_alone = not self._place.is_separate
-        self._sharded = fsdp.units(each for each in objects.values() if isinstance(each, nn.Module))
-        self.is_sharded = bool(self._sharded)
+        self._teams = teams = Teams(group if isinstance(group, DeviceMesh) else None)
+        self.seat, self.seats = teams.order.index(dist.get_rank()), len(teams.seated)
+        """A process that is no captain has a number beyond the seats, and so is dealt nothing."""
+        self._modules = {k: v for k, v in objects.items() if isinstance(v, nn.Module)}
+        self._sharded = fsdp.units(self._modules.values())
         for each in self._sharded:
             fsdp.reshard(each)  # After a forward pass, `parameters()` would give whole copies.
+        parameters = (p for each in self._modules.values() for p in each.parameters())
+        self.is_sharded = bool(teams.group) or any(map(is_dtensor, parameters))
         layout.check_layers(objects["model"])
 
-    def check(
-        self, parameters: Mapping[str, nn.Parameter], loss_scale: object, start_from: object
-    ) -> None:
+    def check(self, parameters: Mapping[str, nn.Parameter], loss_scale: object) -> None:
         """`parameters` are those whose gradients are summed."""
         check_parameters({name: private.local(each) for name, each in parameters.items()})
-        is_sharded = [private.local(each) is not each for each in parameters.values()]
-        if not self._sharded and not any(is_sharded):
-            return
-        for name, parameter in parameters.items():
-            check_shard(f"parameter {name}", parameter, self.size)
-        if not self._sharded:
-            raise JobError("the model has DTensors that fully_shard has not made; shard with that")
-        if not hasattr(self._sharded[0], "reset_iter_state"):
-            raise JobError(
-                "this PyTorch's fully_shard cannot go on after a batch has failed, as it lacks "
-                "reset_iter_state(). Upgrade it, or leave the model whole"
-            )
-        if loss_scale:
-            raise JobError("loss_scale is for a whole model; under fully_shard, train in bfloat16")
-        if start_from:
-            raise JobError(
-                "start_from is for a whole model; under fully_shard, load the weights before you "
-                "make the Job"
-            )
+        for each, needed in (
+            (self._sharded, "reset_iter_state"),
+            ([self._teams.group], "register_pre_hook"),
+        ):
+            if any(each) and not hasattr(each[0], needed):
+                raise JobError(
+                    f"this PyTorch lacks {needed}(), so a sharded model could not go on after a "
+                    "batch has failed. Upgrade it, or leave the model whole"
+                )
+        if loss_scale and self.is_sharded:
+            raise JobError("loss_scale is for a whole model; with a sharded one, train in bfloat16")
 
     def settings(self, options: Mapping[str, Any]) -> dict[str, Any]:
         """For `join`."""
@@ -86,6 +85,7 @@ class Replica:
     @contextmanager
     def together(self, options: Mapping[str, Any]) -> Iterator[Parts]:
         """Around the whole run. A process that is stopped is as silent as a worker can be."""
+        self._teams.check(self._modules, self._sharded)
         given = resolve(shares_model=True, **{**options, **(_NOBODY if self.is_alone else {})})
         self.step_timeout = given.step_timeout
         try:
@@ -96,7 +96,7 @@ class Replica:
             raise JoinError(
                 f"the processes of {given.name} could not meet, as when one has died: {error}"
             ) from error
-        self._passes = Passes(self.processes, self._sharded)
+        self._passes = Passes(self.processes, self._teams, self._sharded)
         try:
             with self.failing_together(), self._passes.guarding():
                 yield self._parts()
@@ -109,28 +109,21 @@ class Replica:
         try:
             yield
         except Exception as error:
-            own = Error(f"process {self.rank} of {self.processes.name} raised {error!r}")
+            own = Error(f"process {self.processes.rank} of {self.processes.name} raised {error!r}")
             own.__cause__ = error
             self.processes.fail(error if isinstance(error, Error) else own)
             raise
 
-    def connect(
-        self,
-        recipe: Recipe,
-        sizes: Mapping[str, int],
-        quorum_timeout: float,
-        settings: Mapping[str, Any],
-    ) -> ReplicaExchange:
-        self.exchange = ReplicaExchange(
-            self.processes, self._sharded, recipe, sizes, quorum_timeout, settings
-        )
+    def connect(self, *terms: Any) -> ReplicaExchange:
+        reshard = self._passes.reshard if self.is_sharded else None
+        self.exchange = ReplicaExchange(self.processes, self._teams, reshard, *terms)
         return self.exchange
 
     def _parts(self) -> Parts:
-        if not self._sharded:
+        if not self.is_sharded:
             return Parts()
         return Parts(
             lambda *parts: ShardedTraining(self._passes, *parts),
             lambda *parts: ShardedTasks(self._passes, *parts),
-            lambda objects: ShardedState(objects, self.rank, self.size),
+            lambda objects: ShardedState(objects, self.processes),
         )

@@ -6,18 +6,22 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from ringsum import checkpoints
-from ringsum.checkpoints.layout import Spec
+from ringsum.checkpoints.blocks import whole
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError
 from ringsum.job.state import State
-from ringsum.replicas import fsdp
+from ringsum.replicas.processes import Processes
+from ringsum.replicas.shards import block_of, blocks_of, is_dtensor
 from ringsum.torch import private
 from ringsum.torch.optimizers import parameters_of
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import bare, state_of
+from ringsum.torch.tensor_bytes import checksum
+from ringsum.torch.trees import dense_parts, path_of, with_parts
 
 _Like = Callable[[str, Sequence[int]], Any]
 """From a tensor's path and whole shape, one that is sharded as it must be, or None."""
@@ -29,10 +33,9 @@ class ShardedState(State):
     It is sharded if the script made it so, or if it is an optimizer's, in its parameter's shape.
     """
 
-    def __init__(self, objects: Mapping[str, Any], rank: int, processes: int) -> None:
+    def __init__(self, objects: Mapping[str, Any], processes: Processes) -> None:
         super().__init__(objects)
-        self.packer, self._rank, self._processes = _WholePacker, rank, processes
-        self._likes: dict[str, Any] = {}
+        self.packer, self._likes = _WholePacker, dict[str, Any]()
         objects = {name: bare(each) for name, each in objects.items()}
         for name, each in objects.items():
             if type(each) is getattr(torch.optim, "Adafactor", None):
@@ -41,70 +44,91 @@ class ShardedState(State):
                     "sharded. Leave the model whole, or use an optimizer such as AdamW"
                 )
             if isinstance(each, Optimizer):
-                self._likes |= {f"{name}/state/{i}": p for i, p in enumerate(parameters_of(each))}
+                numbered = ((at, p) for at, p in enumerate(parameters_of(each)) if is_dtensor(p))
+                self._likes |= {f"{name}/state/{at}": p for at, p in numbered}
             else:
                 (packer := _WholePacker()).encode(state_of(each), name)
                 self._likes |= packer.sharded
-        self._optimizers = tuple(f"{k}/" for k, v in objects.items() if isinstance(v, Optimizer))
+        self._optimizers = {k for k, v in objects.items() if isinstance(v, Optimizer)}
+        likes = [*self._likes.values()]
+        self._held = dict(zip(likes, blocks_of(processes, likes), strict=True))
+        self._check_shards(processes)
         self.tensors()
 
+    def _check_shards(self, processes: Processes) -> None:
+        """No process is given another's shard at the start, so those of one block must agree."""
+        ours = {}
+        for path, like in self._likes.items():
+            own, held = private.local(like), self._held[like]
+            if [stop - start for start, stop in block_of(like)] != [*own.shape]:
+                raise JobError(f"a shard of {path} is not one block of it. Split that tensor up")
+            if own.numel() and len({*held}) < len(held):
+                ours[path, block_of(like)] = checksum(own).item()
+        for theirs in processes.gather("the shards that several hold", ours):
+            if odd := [key[0] for key, each in theirs.items() if ours.get(key, each) != each]:
+                raise JobError(
+                    f"two processes hold the same part of {odd[0]}, with different values. Call "
+                    "torch.manual_seed() with one seed on all, before you make the model"
+                )
+
     def listed(self, path: str, packer: Any, *, is_moment: bool) -> checkpoints.Tensor:
-        own, whole = super().listed(path, packer, is_moment=is_moment), packer.sharded.get(path)
-        like = self._like(path, own.shape if whole is None else whole.shape)
-        if whole is None and like is None:
-            return own
-        if whole is None or like is None:
+        own, tensor = super().listed(path, packer, is_moment=is_moment), packer.sharded.get(path)
+        like = self._like(path, own.shape if tensor is None else tensor.shape)
+        if _layout(tensor) != _layout(like):
             raise JobError(
                 f"a restart could not tell that the state's {path} is "
-                f"{'whole' if whole is None else 'sharded'}. Make each sharded tensor before the "
+                f"{'whole' if tensor is None else 'sharded'}. Make each sharded tensor before the "
                 "Job, and use an optimizer whose tensors are scalars or shaped and sharded as "
                 "their parameter is, such as AdamW"
             )
-        check_shard(f"the state's {path}", whole, self._processes)
-        is_exposed = isinstance(whole, nn.Parameter)
-        return replace(
-            own,
-            shape=tuple(whole.shape),
-            buffer=self._shard(whole, own.buffer),
-            is_weight=is_exposed or is_moment,
-            is_exposed=is_exposed,
-        )
+        if like is None:
+            return own
+        is_exposed, buffer = isinstance(tensor, nn.Parameter), self._shard(like, own.buffer)
+        kind: dict[str, Any] = {"is_weight": is_exposed or is_moment, "is_exposed": is_exposed}
+        return replace(own, shape=tuple(like.shape), buffer=buffer, **kind)
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         incoming = _WholeUnpacking(header, self.rooms(header), self.device, self._like)
         self._incoming = incoming
-        return [
-            buffer if whole is None else self._shard(whole, buffer)
-            for whole, buffer in zip(incoming.sharded.values(), incoming.buffers, strict=True)
-        ]
+        return [*map(self._shard, incoming.likes.values(), incoming.buffers)]
+
+    def cut(self, name: str, saved: Any) -> Any:
+        """An optimizer's may have names in place of numbers, as `get_state_dict` gives it."""
+        groups = saved["param_groups"] if name in self._optimizers else ()
+        numbers = {key: at for at, key in enumerate(x for each in groups for x in each["params"])}
+        parts = {}
+        for at, tensor in dense_parts(saved):
+            keys = (at[0], numbers.get(at[1]), *at[2:]) if numbers else at
+            if isinstance(tensor, Tensor) and not is_dtensor(tensor):
+                if (like := self._like(path_of((name, *keys)), tensor.shape)) is None:
+                    parts[at] = tensor.clone()  # It may be mapped from a file.
+                else:
+                    own = tensor[tuple(slice(*each) for each in block_of(like))]
+                    parts[at] = _as_like(own.to(like.device, copy=True).contiguous(), like)
+        return with_parts(saved, parts)
 
     def _like(self, path: str, shape: Sequence[int]) -> Any:
-        if path.startswith(self._optimizers):
-            path = "/".join(path.split("/")[:3])
-        like: Any = self._likes.get(path)
-        is_plain = like is None or private.local(like) is like
-        return None if is_plain or [*like.shape] != [*shape] else like
+        if (keys := path.split("/"))[0] in self._optimizers:
+            path = "/".join(keys[:3])
+        like = self._likes.get(path)
+        return None if like is None or [*like.shape] != [*shape] else like
 
-    def _shard(self, whole: Tensor, own: Buffer) -> checkpoints.Shard:
-        spec = Spec("", dtype_name(whole), whole.shape)
-        start, stop = spec.span(self._rank, self._processes)
-        if own.nbytes != stop - start:
-            raise JobError(f"a tensor of shape {[*whole.shape]} is not cut as fully_shard cuts it")
-        return checkpoints.Shard(own, start, spec.nbytes)
+    def _shard(self, like: Any, own: Buffer) -> Buffer:
+        """Of several processes that hold one block, the first saves it."""
+        if like is None or {*(held := self._held[like])} == {whole(like.shape)}:
+            return own
+        nothing = whole([0] * like.ndim)
+        saved = [nothing if each in held[:rank] else each for rank, each in enumerate(held)]
+        return checkpoints.Shard(own, held[torch.distributed.get_rank()], saved)
 
 
-def check_shard(what: str, tensor: Any, processes: int) -> None:
-    if not (
-        fsdp.is_fully_sharded(tensor)
-        and tensor.placements[0].dim == 0
-        and tensor.device_mesh.mesh.tolist() == [*range(processes)]
-        and private.local(tensor).is_contiguous()
-    ):
-        raise JobError(
-            f"{what} is not sharded along its first dimension, over the whole replica. Apply "
-            "fully_shard to all that is trained, with a mesh of one dimension, and with no "
-            "shard_placement_fn, ignored_params or tensor parallelism"
-        )
+def _layout(tensor: Any) -> object:
+    return None if tensor is None else (tensor.device_mesh, tensor.placements)
+
+
+def _as_like(own: Tensor, like: Any) -> Tensor:
+    form = {"shape": like.shape, "stride": like.stride()}
+    return DTensor.from_local(own, like.device_mesh, like.placements, **form)
 
 
 class _WholePacker(Packer):
@@ -124,15 +148,13 @@ class _WholePacker(Packer):
 class _WholeUnpacking(Unpacking):
     def __init__(self, header: bytes, ours: object, device: Any, like: _Like) -> None:
         self._like = like
-        self.sharded: dict[str, Tensor | None] = {}
-        """For each buffer, the DTensor whose shard it is."""
+        self.likes: dict[str, Tensor | None] = {}
+        """For each buffer."""
         super().__init__(header, ours, device)
 
     def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
-        shape, is_cpu, *_ = rest
-        if (like := self._like(path, shape)) is None:
-            self.sharded[path] = None
+        self.likes[path] = like = self._like(path, rest[0])
+        if like is None:
             return super()._decode_tensor(path, kind, content, *rest)
-        own = super()._decode_tensor(path, kind, content, [*private.local(like).shape], is_cpu)
-        self.sharded[path] = self._as_shard(own, shape, 0)
-        return self.sharded[path]
+        shape = [*private.local(like).shape]
+        return _as_like(super()._decode_tensor(path, kind, content, shape, rest[1]), like)

@@ -1,6 +1,6 @@
 """A small language model, and the layouts that recipes give one inside a server.
 
-A layout is the mesh's dimensions and some words, as in "dp=2 tp=2 sequence". No size divides evenly.
+A layout is the mesh's dimensions and some words, as in "dp=2 tp=2 sequence". Shards are uneven.
 """
 
 import signal
@@ -24,7 +24,7 @@ from torch.distributed.tensor.parallel import (
     parallelize_module,
 )
 from torch.nn.functional import cross_entropy, gelu, scaled_dot_product_attention
-from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
+from torch.optim.swa_utils import AveragedModel, get_ema_avg_fn, get_ema_multi_avg_fn
 from torch.utils.checkpoint import checkpoint
 
 WORDS, WIDTH, HEADS, HEAD, HIDDEN, LENGTH, VALID = 37, 14, 4, 3, 23, 8, 21
@@ -128,7 +128,10 @@ class Transformer(OnReplicas):
         return Model()
 
     def make_optimizer(self):
-        self.average = AveragedModel(self.model, multi_avg_fn=get_ema_multi_avg_fn(0.8))
+        is_mixed = "plain-norms" in self.layout or "sequence" not in self.layout
+        how = {"avg_fn": get_ema_avg_fn(0.8), "multi_avg_fn": get_ema_multi_avg_fn(0.8)}
+        del how["multi_avg_fn" if is_mixed else "avg_fn"]
+        self.average = AveragedModel(self.model, **how)
         if not self.is_replay and self.layout != "whole":
             sizes = dict(word.split("=") for word in self.layout.split() if "=" in word)
             mesh = init_device_mesh(
@@ -140,7 +143,6 @@ class Transformer(OnReplicas):
         return torch.optim.AdamW(self.model.parameters(), 0.01, eps=1e-4, foreach=False)
 
     def make_state(self):
-        self.average.multi_avg_fn = _average_each
         return {"average": self.average, "seen": torch.zeros(1, dtype=torch.long)}
 
     def data(self):
@@ -163,9 +165,12 @@ class Transformer(OnReplicas):
 
     def update(self):
         gradients = [each.grad for each in self.model.parameters()]
-        norm = torch.stack([whole(each.norm()) for each in gradients]).norm()
-        for each in gradients:
-            each.mul_(min(1.0, 0.5 / norm.item()))
+        if len({getattr(each, "device_mesh", None) for each in gradients}) == 1:
+            nn.utils.clip_grad_norm_(self.model.parameters(), 0.5)
+        else:  # PyTorch's own takes only one mesh.
+            norm = torch.stack([whole(each.norm()) for each in gradients]).norm()
+            for each in gradients:
+                each.mul_(min(1.0, 0.5 / (norm.item() + 1e-6)))
         self.optimizer.step()
         self.average.update_parameters(self.model)
         self.state["seen"] += self.job.sums["seen"].cpu()
@@ -174,11 +179,6 @@ class Transformer(OnReplicas):
         self.at("score")
         losses = [self.cross_entropy(self.average, items) for _ in range(1 + items[0] // 4 % 3)]
         return {"loss": whole(losses[-1]), "items": items.tolist()}
-
-
-def _average_each(averages, weights, _):
-    for average, weight in zip(averages, weights, strict=True):
-        average.lerp_(weight, 0.2)
 
 
 def check_scores(crew, tolerance=2e-5):

@@ -148,7 +148,7 @@ def test_a_flipped_bit_in_one_process_has_its_replica_take_a_copy(replicas, layo
             super().update()
             if (self.name, self.job.step) == ("w1.1", 2) and self.once("flip"):
                 weight = self.model[0].weight.detach()
-                getattr(weight, "_local_tensor", weight).numpy().view("i4")[0, 0] ^= 1 << 22
+                getattr(weight, "_local_tensor", weight).data.view(torch.int32)[0, 0] ^= 1 << 22
 
     crew = replicas(Flipped, layout).ends()
     assert {each["differs"] for each in crew.events("log") if "differs" in each} == {"w1"}

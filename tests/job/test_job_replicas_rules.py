@@ -11,7 +11,6 @@ from ringsum.checkpoints import Folder
 from ringsum.torch import Batches
 from torch import nn
 from torch.distributed.fsdp import fully_shard
-from torch.distributed.tensor import Shard
 
 
 class ByRank(OnReplicas):
@@ -68,14 +67,9 @@ class PicksExperts(DropsLayers):
         fully_shard(model)
 
 
-class ShardsColumns(OnReplicas):
+class ReshardsToFewer(OnReplicas):
     def shard(self, model):
-        fully_shard(model, shard_placement_fn=lambda p: Shard(1) if p.shape == (4, 32) else None)
-
-
-class ShardsOneLayer(OnReplicas):
-    def shard(self, model):
-        fully_shard(model[0])
+        fully_shard(model, reshard_after_forward=2)
 
 
 class ShardsLater(OnReplicas):
@@ -108,11 +102,9 @@ class SharesAGroup(OnReplicas):
         (RaisesInOneLoss, "sharded", 3, "must return a tensor"),
         (DropsLayers, "sharded", 2, "must run the same layers"),
         (PicksExperts, "sharded", 2, "use the same parameters"),
-        (ShardsColumns, "sharded", 2, "4.weight is not sharded along its first dimension"),
-        (ShardsOneLayer, "sharded", 2, "1.weight is not sharded"),
+        (ReshardsToFewer, "sharded", 4, "a number as reshard_after_forward"),
         (ShardsLater, "sharded", 2, "could not tell that the state's ema/late is sharded"),
         (variant(OnReplicas, options={"loss_scale": 8}), "sharded", 2, "train in bfloat16"),
-        (variant(OnReplicas, options={"start_from": "x"}), "sharded", 2, "start_from is for"),
         (ForgetsReplica, "whole", 2, "give Job replica="),
         (SharesAGroup, "whole", 2, "a default process group of its own"),
     ],

@@ -87,7 +87,7 @@ def _be(script, processes, env):
     os.environ.update({key: str(value) for key, value in env.items()})
     logging.basicConfig(format="%(asctime)s %(message)s")
     sys.excepthook = lambda *error: logging.error("raised", exc_info=error)
-    dist.init_process_group("gloo")
+    dist.init_process_group(os.environ.get("TEST_BACKEND", "gloo"))
     _replica, _ = dist.new_subgroups(processes)
     script(ringsum.replicas.rank())
     dist.destroy_process_group()

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from example_runs import EXAMPLES, run
-from safetensors.torch import load_file
+from safetensors.torch import load_file, load_model
 
 
 def test_whispers_word_error_rate_falls_through_a_kill(tmp_path):
@@ -22,6 +22,6 @@ def test_whispers_word_error_rate_falls_through_a_kill(tmp_path):
     subprocess.run(export, check=True)
     model = WhisperForConditionalGeneration.from_pretrained("openai/whisper-tiny")
     tuned = load_file(exported)
-    changed = [name for name, each in model.state_dict().items() if not each.equal(tuned[name])]
+    changed = [name for name, each in tuned.items() if not each.equal(model.state_dict()[name])]
     assert changed and not any(name.startswith("model.encoder") for name in changed)
-    model.load_state_dict(tuned)
+    load_model(model, exported)

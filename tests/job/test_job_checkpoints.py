@@ -262,6 +262,9 @@ def test_an_export_is_a_plain_state_dict_of_the_model_or_its_average(launch):
     ]:
         ringsum("export", exp, out / name, *options)
         found = (torch.load if name.endswith(".pt") else load_file)(out / name)
+        if not name.endswith(".pt"):
+            assert "6.weight" not in found
+            found |= {f"6.{key}": found[f"5.{key}"] for key in ("weight", "bias")}
         torch.testing.assert_close(found, expected, rtol=0, atol=0)
     with pytest.raises(Exception, match=r"best\.pt exists"):
         ringsum("export", exp, out / "best.pt")

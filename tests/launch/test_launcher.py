@@ -12,6 +12,7 @@ from importlib import metadata
 from pathlib import Path
 
 import pytest
+from ringsum import _core
 from ringsum.lab import Fleet, StoreKind, Topology
 from ringsum.launch.process import kill_together
 from support import needs_root, until
@@ -145,7 +146,7 @@ def test_status_finds_a_job_of_this_machine_without_its_address_or_secret(monkey
 
 def test_the_command_tells_its_version():
     printed = subprocess.check_output([sys.executable, "-m", "ringsum", "--version"], text=True)
-    assert printed == f"ringsum {metadata.version('ringsum')}\n"
+    assert printed == f"ringsum {metadata.version('ringsum')}+{_core.RELEASE.split('+')[1]}\n"
 
 
 @pytest.mark.parametrize("store", ["coordinator", "etcd"])

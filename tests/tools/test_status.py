@@ -14,6 +14,7 @@ from ringsum.lab import StoreKind
 from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
 from ringsum.lab.faults.workload import Order
+from ringsum.launch.board import Board
 from ringsum.tools.watch import Cause, Observer, State
 from ringsum.tools.watch.figures import deadline_advice, where_time_goes
 from ringsum.tools.watch.metrics import StatusCollector
@@ -70,7 +71,12 @@ def test_a_worker_that_is_skipped_is_counted_and_named(job: Job) -> None:
     status = look_until(observer, lambda status: status.metrics.step == 7)
     assert status.metrics.skips == {"w2": 6} and blames(status) == {Cause.COMPUTE: ["w2"]}
     assert status.metrics.recent[1].stragglers_s > 0 and status.metrics.recent[1].skipped == ["w2"]
-    families = {family.name: family for family in StatusCollector(lambda: status).collect()}
+    families = {
+        family.name: family
+        for family in StatusCollector(
+            lambda: status, Board(status.coordinator, status.job)
+        ).collect()
+    }
     (skips,) = families["ringsum_worker_skips"].samples
     assert (skips.labels["worker"], skips.value) == ("w2", 6)
     (line,) = (line for line in draw(status).renderables if "steps skipped" in str(line))

@@ -6,6 +6,7 @@ import sys
 from base64 import b64encode
 from collections.abc import Iterator
 from pathlib import Path
+from socket import gethostname
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -14,7 +15,9 @@ from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 from threaded_job import Job, crash
 
-ALERTS = Path(__file__).parents[2] / "examples/alerts.yml"
+ALERTS = Path(__file__).parents[2] / "examples/fleet/alerts.yml"
+OF_A_JOB_OR_AGENTS = {"ringsum_loss", "ringsum_checkpoint_age_seconds", "ringsum_spares"}
+"""tests/job/test_job_watching.py looks for these."""
 HOSTILE_NAME = "<img src=x onerror=alert(1)>"
 expect.set_options(timeout=60_000)
 
@@ -121,6 +124,7 @@ def test_metrics_name_the_culprit_and_have_all_that_the_alerts_use(
         families = text_string_to_metric_families(text)
         samples = {sample.name: sample for family in families for sample in family.samples}
     assert samples["ringsum_members"].value == 2
-    at_fault = {"ringsum_job": "default", "worker": "w2", "cause": "evicted"}
+    at_fault = {"ringsum_job": "default", "worker": "w2", "host": gethostname(), "cause": "evicted"}
     assert samples["ringsum_worker_at_fault"].labels == at_fault
-    assert set(re.findall(r"ringsum_\w+", ALERTS.read_text())) - {"ringsum_job"} <= samples.keys()
+    used = set(re.findall(r"ringsum_\w+", ALERTS.read_text())) - {"ringsum_job"}
+    assert used - samples.keys() == OF_A_JOB_OR_AGENTS

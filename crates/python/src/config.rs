@@ -70,6 +70,7 @@ impl Config {
         log: &Log,
         desk: Option<&Desk>,
     ) -> PyResult<Self> {
+        crate::stacks::prepare(py)?;
         let mut codec = ringsum_codec::Settings::new(settings.bits).map_err(invalid)?;
         codec.narrow_first_hops = settings.narrow_first_hops;
         for bits in tensors.iter().filter_map(|tensor| tensor.3) {

@@ -23,6 +23,10 @@ impl Desk {
         self.0.answer(id, if is_done { Ok(text) } else { Err(text) });
     }
 
+    fn post(&self, figures: BTreeMap<String, f64>) {
+        *self.0.figures.lock() = figures;
+    }
+
     fn hand_over(&self, py: Python<'_>) {
         py.detach(|| self.0.hand_over());
     }

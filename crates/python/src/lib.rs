@@ -22,9 +22,9 @@ mod ring;
 mod rows;
 mod shares;
 mod signals;
+mod stacks;
 mod state;
 mod store;
-mod timeline;
 
 use pyo3::prelude::*;
 
@@ -34,6 +34,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     // The first array runs Python code to find NumPy, and would panic if a signal handler raised.
     numpy::PyArray1::<f32>::zeros(module.py(), 0, false);
     module.add("VERSION", ringsum::VERSION)?;
+    module.add("RELEASE", ringsum::RELEASE)?;
     module.add("NOTES_BYTES", ringsum::NOTES_BYTES)?;
     module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;

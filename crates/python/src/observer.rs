@@ -80,6 +80,24 @@ impl Observer {
         answer.map(in_words).map_err(to_python)
     }
 
+    /// As JSON.
+    fn stacks(&self, py: Python<'_>, workers: Vec<String>) -> PyResult<String> {
+        let stacks = self.wait(py, self.observer.stacks(&workers))?;
+        serde_json::to_string(&stacks.map_err(to_python)?).map_err(invalid)
+    }
+
+    /// As JSON.
+    fn trace(
+        &self,
+        py: Python<'_>,
+        rounds: usize,
+        in_full: Vec<String>,
+        limit: f64,
+    ) -> PyResult<String> {
+        let spans = self.wait(py, self.observer.trace(rounds, &in_full, seconds(limit)?))?;
+        serde_json::to_string(&spans.map_err(to_python)?).map_err(invalid)
+    }
+
     fn store_warning(&self) -> Option<(String, &'static str)> {
         self.observer.store_warning()
     }

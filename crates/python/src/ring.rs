@@ -21,7 +21,6 @@ use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
 use crate::record::Recorder;
 use crate::rows;
-use crate::timeline::{RawEvent, raw_events};
 
 /// Keeps the memory for as long as any array looks at it.
 #[pyclass(frozen)]
@@ -415,8 +414,8 @@ impl Ring {
         self.ring.timeline().start(limit);
     }
 
-    fn stop_timeline(&self) -> Vec<RawEvent> {
-        raw_events(self.ring.timeline().stop())
+    fn stop_timeline(&self) -> Vec<ringsum::Span> {
+        self.ring.timeline().stop()
     }
 
     fn write_offs(&self, py: Python<'_>) -> Vec<(String, f64, u64)> {

@@ -34,6 +34,8 @@ pub struct Desk {
     open: Mutex<BTreeMap<u64, (String, Instant)>>,
     answers: Mutex<VecDeque<(u64, Answer)>>,
     answered: Notify,
+    /// What only the caller knows, for the status.
+    pub figures: Mutex<BTreeMap<String, f64>>,
 }
 
 impl Desk {

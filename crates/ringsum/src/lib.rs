@@ -13,7 +13,9 @@
 //! - `ordering` gives a job an order from outside, and `desk` is where a member takes it.
 //! - `registry` is a job's keys in the store, and `portable` lays them out for every release.
 //! - `watchdog` ends the process after a loss.
-//! - `timeline` records what the threads do, when asked to.
+//! - `timeline` records what the threads do, when asked to, and `phases` cuts rounds up by it.
+//! - `inspection` fetches stacks and timelines from outside.
+//! - `stacks` says where the caller is.
 
 mod backend;
 mod config;
@@ -23,6 +25,7 @@ mod failpoint;
 mod finished;
 mod floats;
 mod gone;
+mod inspection;
 mod job_config;
 mod log;
 mod memory;
@@ -32,6 +35,7 @@ mod observer;
 mod occupancy;
 mod ordering;
 mod orders;
+mod phases;
 pub mod portable;
 mod record;
 mod registry;
@@ -43,6 +47,7 @@ mod residual;
 mod ring;
 mod rpc;
 mod slice_memory;
+pub mod stacks;
 mod status;
 mod timeline;
 mod watchdog;
@@ -62,10 +67,9 @@ pub use report::Report;
 pub use ring::{Caller, Cancelled, Description, NoState, Ring, SharedState, Sink, Step};
 pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, Purpose, Refusal};
 pub use status::Status;
-pub use timeline::{Activity, Event, Timeline};
+pub use timeline::{Span, Timeline};
 pub use watchdog::exit_if_lost;
 
-/// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+7");
+pub const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+8");

@@ -24,14 +24,14 @@ use crate::status::{
 };
 
 const MEMBERS_TRIED: usize = 8;
-const CALLS_AT_ONCE: usize = 64;
+pub(crate) const CALLS_AT_ONCE: usize = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that is silent is not worth waiting for, just to hear of its joiners.
 const TRANSFERS_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Observer {
-    registry: Registry,
-    rpc: RpcClient,
+    pub(crate) registry: Registry,
+    pub(crate) rpc: RpcClient,
     /// The member that answered last. Asking it again saves a handshake.
     contact: Mutex<Option<Peer>>,
 }

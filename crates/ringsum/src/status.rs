@@ -115,6 +115,7 @@ pub struct Metrics {
     pub skips: BTreeMap<String, u64>,
     pub repeats_work: bool,
     pub stragglers_s: f64,
+    pub figures: BTreeMap<String, f64>,
     /// Oldest first.
     pub recent: Vec<Sample>,
     /// Its own, in a recent step on average.

@@ -133,6 +133,18 @@ class Checkpoints:
         return self._member.is_as_saved
 
     @property
+    def saved_at(self) -> float:
+        return self._member.ledger.saved_at
+
+    @property
+    def failure(self) -> str:
+        """Why a save has kept failing for three deadlines, if it has."""
+        member = self._member
+        if not member.ledger.failures or member.waited < 3 * member.deadline:
+            return ""
+        return f"{self._delay(member.waited)}. It keeps trying, and fails at {self._overdue:g} s"
+
+    @property
     def holds_training(self) -> bool:
         """The next round must carry notes only, and leave the state as it is.
 

@@ -1,6 +1,7 @@
 """Opening a folder: all probe it, each reads another machine's probe, and two claim it."""
 
 import socket
+import time
 from collections import Counter
 from collections.abc import Mapping, Set
 from contextlib import suppress
@@ -133,8 +134,8 @@ class Claiming(Poll):
     def deadline(self) -> float:
         return super().deadline + 2 * lease.SECONDS
 
-    def perform(self) -> tuple[int, dict[str, Any] | None]:
-        """Returns the claim's number, and what there is to load."""
+    def perform(self) -> tuple[int, float, dict[str, Any] | None]:
+        """Returns the claim's number and time, and what there is to load."""
         member, folder = self.member, self.member.folder
         folder.check_log(last := folder.log.read(self.last))
         folder.check_free(last)
@@ -157,7 +158,7 @@ class Claiming(Poll):
         if last.run:
             with suppress(OSError):  # The claim has been made.
                 folder.storage.remove(lease.path(last.run))
-        return last.number + 1, resume
+        return last.number + 1, time.time(), resume
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         member = self.member
@@ -165,7 +166,8 @@ class Claiming(Poll):
             return self
         if not self.answers:
             raise self.refusal() or _unavailable(member)
-        claimer, (claim, resume) = max(self.answers.items(), key=lambda each: each[1][0])
+        claimer, answer = max(self.answers.items(), key=lambda each: each[1][0])
+        claim, member.ledger.saved_at, resume = answer
         member.ledger.claim = member.ledger.last = claim
         if member.name == claimer:
             member.tidy(member.folder.name_unknown, claim)

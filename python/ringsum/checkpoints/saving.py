@@ -245,7 +245,7 @@ class Confirming(Poll):
         self._last, self._serial = member.ledger.last, member.ledger.serial
         member.snapshot = None
 
-    def perform(self) -> tuple[int, int, int]:
+    def perform(self) -> tuple[int, int, int, int]:
         member, log = self.member, self.member.folder.log
         if not self._files:
             raise Unseen("it has been restarted since this save began")
@@ -276,7 +276,8 @@ class Confirming(Poll):
             )
         if last.serial != self._serial:
             raise OSError("a later save has been confirmed")
-        return ours.nbytes, last.number, last.kept[-1].ordinal
+        seconds = round(time.time() - member.ledger.saved_at)
+        return ours.nbytes, last.number, last.kept[-1].ordinal, seconds
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         member, ledger = self.member, self.member.ledger
@@ -290,7 +291,8 @@ class Confirming(Poll):
         if len(self.answers) == 1 and self._has_doubter(crew):
             return _try_again(member, self.save, f"only {min(self.answers)} could confirm it")
         # A stale mount may have entries of its own, which nobody else can read.
-        nbytes, entry, ordinal = min(self.answers.values())
+        nbytes, entry, ordinal, seconds = min(self.answers.values())
+        ledger.saved_at += seconds
         news.confirmed = Checkpoint(**self.save, nbytes=nbytes, entry=entry, ordinal=ordinal)
         ledger.last, ledger.failures, ledger.trouble = entry, 0, ""
         if member.name in self.answers:

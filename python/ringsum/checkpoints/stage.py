@@ -89,6 +89,8 @@ class Ledger:
     """Members whose storage has failed. They are spared its use until they find it well."""
     trouble: str = ""
     """The last thing that went wrong."""
+    saved_at: float = 0.0
+    """The Unix time of the last confirmation, or of the claim, by the clock of one that made it."""
 
 
 @dataclass
@@ -279,6 +281,6 @@ class Poll(Stage):
     def _answer(self) -> bytes:
         try:
             answer = self.member.patiently(self.perform) if self.is_patient else self.perform()
-            return json.dumps([True, answer]).encode()
+            return json.dumps([True, answer], separators=(",", ":")).encode()
         except Exception as error:
             return json.dumps([False, [type(error).__name__, f"{error!s:.4000}"]]).encode()

@@ -102,6 +102,11 @@ class Requests:
                 self.desk.answer(number, True, text)
                 del self._carried[number]
 
+    def answer_failing(self, why: str) -> None:
+        """Only orders that a round has carried, since the job will obey those if it can."""
+        while self._carried:
+            self.desk.answer(self._carried.popitem()[0], False, why)
+
     def answer_all(self, is_done: bool, text: str) -> None:
         for number in self._carried.keys() | self.desk.waiting():
             self.desk.answer(number, is_done, text)

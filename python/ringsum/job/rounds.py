@@ -379,6 +379,10 @@ class Rounds:
             self._ends_for_all = self._ending is not None
             ending = {FINAL: "finished", PAUSED: "paused"}.get(self._ending or "")
             self._requests.answer_saved(saved, self._checkpoints.folder.location, ending)
+        if why := self._checkpoints.failure:
+            self._requests.answer_failing(why)
+        figures = self._machine.training.figures | {"saved_at": self._checkpoints.saved_at}
+        self._requests.desk.post(figures)
         if not self._checkpoints.holds_training:
             if self._machine.is_done:
                 self._checkpoints.want(FINAL)

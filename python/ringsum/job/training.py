@@ -100,6 +100,8 @@ class Training:
         """The one that the script's loss is working on."""
         self.update: Update | None = None
         """While the script's update runs."""
+        self.figures: dict[str, float] = {}
+        """Of the last step's first turn, for the status."""
         summed = {*recipe.parameters.values()}
         self._unsummed = {
             parameter: name
@@ -482,6 +484,8 @@ class Training:
         course.has_updated = True
         if not course.turn and course.total_weight is not None:
             course.total_weight += weight
+        if not course.turn:
+            self.figures = {"loss": loss, "batches": len(counted), "weight": weight}
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}

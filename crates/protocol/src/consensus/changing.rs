@@ -121,6 +121,9 @@ impl Consensus {
         // At once, since a member that is closing will not tick again.
         let reports = Body::Stopped(change.reports.clone().into());
         self.gossip(&reports);
+        if matches!(reason, Reason::Idle | Reason::Late) {
+            self.outputs.push_back(Output::Hung);
+        }
     }
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.

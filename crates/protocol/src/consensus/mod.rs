@@ -113,6 +113,8 @@ pub enum Output {
     Seek(Arc<View>),
     /// The store has lost the view, so newcomers cannot find the ring through it.
     StoreForgot,
+    /// Our caller has kept the ring waiting for too long.
+    Hung,
     /// The store holds another run of this job. This worker must end.
     Replaced,
     /// Other members began the job from a checkpoint, and we did not. This worker must end.

@@ -338,6 +338,10 @@ impl<B: Backend> Worker<B> {
                 }
                 Asked::Seek(view) => self.catch_up.seek(&self.consensus, &view),
                 Asked::StoreForgot => self.watch.advertise(&mut self.outbox, now),
+                Asked::Hung => {
+                    let step = self.consensus.position().step;
+                    self.outbox.push(Output::Reached(Milestone::Hung, step));
+                }
                 Asked::StaleCopy => {
                     self.delivery.submission = None;
                     self.consensus.withdraw(false, now);

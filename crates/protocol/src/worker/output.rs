@@ -98,7 +98,7 @@ pub enum Output {
     Log(Level, String),
     /// For the status and the record.
     Committed(Record),
-    /// For a fault that lies in wait, at this step.
+    /// For whoever watches this worker, and for a fault that lies in wait, at this step.
     Reached(Milestone, u64),
     /// Cut every link, so that the others go on without us at once, and stop.
     Failed,
@@ -131,6 +131,8 @@ pub enum Milestone {
     /// The last of our own messages is on its way.
     Sent,
     Voted,
+    /// Our caller has kept the ring waiting for too long.
+    Hung,
 }
 
 /// The values are those of Python's `logging`.

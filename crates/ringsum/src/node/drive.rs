@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::{Alarm, Node, State};
 use crate::Level;
 use crate::net::{Link, Listen, has_ended_on};
+use crate::stacks;
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
@@ -209,6 +210,7 @@ impl Node {
                 self.timeline.mark(Activity::Ready);
                 self.die_soon_at("voted", step);
             }
+            Output::Reached(Milestone::Hung, _) => stacks::log(&self.config.name),
             Output::Failed => {
                 links.sever();
                 self.recorder.iter().for_each(|it| it.fail(state.worker.failure()));

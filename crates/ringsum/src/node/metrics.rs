@@ -240,6 +240,7 @@ impl Node {
             skips: recent_steps.skips.clone(),
             repeats_work: self.config.repeats_work,
             stragglers_s: recent_steps.stragglers_s,
+            figures: self.config.desk.iter().flat_map(|it| it.figures.lock().clone()).collect(),
             recent: recent_steps.recent.iter().map(Kept::sample).collect(),
             flows: recent_steps.flows(),
         }

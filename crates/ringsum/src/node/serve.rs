@@ -6,12 +6,13 @@ use ringsum_protocol::Peer;
 use ringsum_protocol::rendezvous::{Query, Reply};
 use ringsum_secure::Stream;
 use tokio::io::AsyncWrite;
+use tokio::task::spawn_blocking;
 
 use super::{Node, State};
-use crate::Level;
 use crate::desk::Order;
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
+use crate::{Level, stacks};
 
 impl Node {
     pub(super) async fn serve(&self, mut acceptor: Acceptor) {
@@ -52,6 +53,12 @@ impl Node {
                     continue;
                 }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
+                Request::Stacks => Response::Stacks(spawn_blocking(stacks::read).await.ok()?),
+                Request::StartTrace(trace) if self.timeline.start_trace(trace) => Response::Done,
+                Request::FetchTrace(id) => match self.timeline.take_trace(id) {
+                    Some(it) => Response::Trace(spawn_blocking(|| it.traced()).await.ok()?),
+                    None => Response::Later,
+                },
                 request => self.update(|state, now| self.reply(state, &peer, request, now)),
             };
             answer(&mut line, &reply).await?;

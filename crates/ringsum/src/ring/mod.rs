@@ -90,6 +90,7 @@ impl Ring {
 
     /// See [`Worker::note_times`].
     pub fn note_times(&self, told: ringsum_protocol::Told) {
+        self.node.timeline.note_times(told);
         self.node.state.lock().worker.note_times(told);
     }
 

@@ -13,6 +13,7 @@ pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::desk::{Answer, Order};
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
+use crate::timeline::{Span, Trace};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -28,6 +29,10 @@ pub enum Request {
     Gather(gather::Message),
     /// From a command, to any member.
     Order(Order),
+    Stacks,
+    StartTrace(Trace),
+    /// By its id.
+    FetchTrace(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,4 +50,6 @@ pub enum Response {
     CatchUp(Reply<WireShard>),
     /// `None` while the order waits.
     Answer(Option<Answer>),
+    Stacks(String),
+    Trace(Vec<Span>),
 }

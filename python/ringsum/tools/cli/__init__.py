@@ -18,6 +18,7 @@ from ringsum.tools.cli import (
     doctor,
     drill,
     hosts,
+    inspecting,
     lab,
     orders,
     plan,
@@ -42,6 +43,8 @@ app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)
 app.command()(coordinator.init)
 app.command()(status.status)
+app.command()(inspecting.stacks)
+app.command()(inspecting.trace)
 app.command()(hosts.hosts)
 app.command()(hosts.drain)
 app.command()(hosts.resize)
@@ -50,6 +53,7 @@ app.command()(orders.save)
 app.command()(orders.pause)
 app.command()(checkpoints.checkpoints)
 app.command()(checkpoints.rollback)
+app.command()(checkpoints.fork)
 app.command()(checkpoints.export)
 app.command()(doctor.doctor)
 app.command()(bench.bench)
@@ -59,7 +63,7 @@ app.command()(check.check)
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        typer.echo(f"ringsum {_core.VERSION}")
+        typer.echo(f"ringsum {_core.RELEASE}")
         raise typer.Exit
 
 

@@ -1,8 +1,9 @@
-"""`ringsum checkpoints`, `rollback` and `export`: a job's folder, from outside the job."""
+"""`ringsum checkpoints`, `rollback`, `fork` and `export`: a job's folder, from outside the job."""
 
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from enum import Enum
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated
@@ -19,6 +20,13 @@ if TYPE_CHECKING:
 Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
 ]
+Which = Annotated[
+    str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
+]
+
+
+class Floats(str, Enum):
+    FLOAT32, BFLOAT16, FLOAT16 = "float32", "bfloat16", "float16"
 
 
 def checkpoints(location: Location) -> None:
@@ -53,13 +61,27 @@ def rollback(
     typer.echo(f"The next launch will resume from step {target.step}{skip}.")
 
 
+def fork(
+    location: Location,
+    new: Annotated[str, typer.Argument(help="The new job's folder: a path, or a URL.")],
+    step: Which = None,
+) -> None:
+    """Start a new job from a checkpoint's state and place in the data: ringsum fork exp exp2"""
+    from ringsum.checkpoints import forking
+
+    with _opened(location) as folder, _opened(new) as target:
+        copy = forking.fork(folder, step, target)
+    typer.echo(f"A launch in {new} will go on from step {copy.step} of {location}.")
+
+
 def export(
     location: Location,
     output: Annotated[str, typer.Argument(help="A new file: .safetensors, or else torch.save's.")],
-    step: Annotated[
-        str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
-    ] = None,
-    part: Annotated[str, typer.Option(help="The model, or a name in the job's state.")] = "model",
+    step: Which = None,
+    part: Annotated[
+        str, typer.Option(help="A name in the job's state, or a module of it, as in ema/module.")
+    ] = "model",
+    dtype: Annotated[Floats | None, typer.Option(help="For all floating-point tensors.")] = None,
 ) -> None:
     """Write a checkpoint's model as a plain state_dict: ringsum export exp model.safetensors"""
     if is_url(output):
@@ -74,12 +96,18 @@ def export(
         with TemporaryDirectory(prefix=".export-", dir=path.parent) as drafts:
             found, is_flat = _read(folder, step, part), path.suffix == ".safetensors"
             write = found.write_safetensors if is_flat else found.write_state_dict
-            write(draft := Path(drafts, "model"))
+            write(draft := Path(drafts, "model"), dtype and dtype.value)
             _check_new(path)
             put_in_place(draft, path)
     if is_flat and found.others:
         names = ", ".join([*found.others][:8])
         typer.echo(f"Only in its metadata, since they are no tensors: {names}", err=True)
+    if is_flat and found.ties:
+        ties = ", ".join(f"{alias} as {name}" for alias, name in [*found.ties.items()][:8])
+        advice = "Load it with safetensors.torch.load_model, or with strict=False"
+        typer.echo(f"Tied weights are written once: {ties}. {advice}", err=True)
+    if f"{part}/n_averaged" in found.tensors:
+        typer.echo(f"With --part {part}/module it would load into the model itself.", err=True)
     typer.echo(f"{output} has {len(found.tensors)} tensors of step {found.step}.")
 
 

@@ -14,7 +14,7 @@ from ringsum.launch.roster import RUNNING
 from ringsum.tools.cli import options
 from ringsum.tools.cli.hosts import find_board
 from ringsum.tools.cli.status import find
-from ringsum.tools.watch import Observer, State, Status
+from ringsum.tools.watch import Observer, State
 
 _SECONDS_FOR_A_RESTART = 30.0
 _LOOK_EVERY_SECONDS = 0.1
@@ -75,9 +75,9 @@ def _is_held(board: Board) -> bool:
 def _order(what: str, observer: Observer, timeout: float) -> None:
     job, number, deadline = observer.job, secrets.randbits(63), time.monotonic() + timeout
     if not (seen := observer.look()).metrics:
-        raise Error(f"cannot {what} job '{job}': {_trouble(seen)}")
+        raise Error(f"cannot {what} job '{job}': {seen.trouble}")
     if seen.state is State.BLOCKED:
-        typer.echo(f"waiting, since {_trouble(seen)}", err=True)
+        typer.echo(f"waiting, since {seen.trouble}", err=True)
     while (left := deadline - time.monotonic()) > 0:
         if answer := observer.order(number, what, left, _SECONDS_FOR_A_RESTART):
             is_done, text = answer
@@ -87,14 +87,9 @@ def _order(what: str, observer: Observer, timeout: float) -> None:
         if not (seen := observer.look()).metrics and not seen.rendezvous:
             raise _Unanswered(
                 f"job '{job}' has stopped answering, and `ringsum checkpoints` shows what it has "
-                f"saved: {_trouble(seen)}"
+                f"saved: {seen.trouble}"
             )
     raise Error(
         f"job '{job}' has confirmed no checkpoint within {timeout:g} s, and may yet {what}: "
-        + _trouble(seen)
+        + seen.trouble
     )
-
-
-def _trouble(seen: Status) -> str:
-    texts = (f"{finding.text}. {finding.fix}" for finding in seen.findings)
-    return next(texts, f"it is {seen.state.value}, so its step or its storage is slow")

@@ -12,6 +12,8 @@ FROZEN = "its process stood still"
 _FAULTS = "ring", "joined", "missing", "frozen", "slow", "left-slow", "left"
 """A later one says more."""
 _WHY = {"joined": "it joined", "slow": "its link is slow", "ring": "a connection broke"}
+DRAINED = "it has left"
+"""In good order, which is no fault of its host."""
 _ROUNDS_APART = 3
 _COMMON_END_SHARE = 0.8
 
@@ -51,9 +53,13 @@ def of_faults(run: Run, is_slow_sum: Column, culprits: Culprits) -> Column:
         event = Event(0, 0, "frozen", (int(rounds["frozen"][row]),), FROZEN, 0)
         # One that froze after its vote tells of it in the next.
         struck += [(row, event), *[(row - 1, event)] * bool(row and is_slow_sum[row - 1])]
+    losses = (e.who for e in run.events if e.what.startswith("left") and e.why != DRAINED)
+    lost = {each for who in losses for each in who}
     for row, event in sorted(struck, key=lambda each: _gravity(each[1])):
+        who = [each for each in event.who if event.what != "joined" or each in lost]
+        named = (who, event.why or _WHY[event.what]) if event.why != DRAINED else ([], "a drain")
         if row < len(blame):
-            blame[row] = culprits.number(event.who, event.why or _WHY[event.what])
+            blame[row] = culprits.number(*named)
     return blame
 
 
@@ -63,14 +69,15 @@ def of_absences(run: Run, culprits: Culprits) -> Column:
     for event in sorted(run.events, key=lambda event: (event.round, event.what == "joined")):
         named = {culprits.workers[each].name: each for each in event.who}
         if event.what in ("left", "left-slow"):
-            away |= named
+            away |= dict.fromkeys(named, NOBODY) if event.why == DRAINED else named
         elif event.what == "joined":
             spares = len(named.keys() - away.keys())
             away = dict([each for each in away.items() if each[0] not in named][spares:])
         else:
             continue
         rows.append(row_of(run, event))
-        numbers.append(culprits.number([*away.values()], "it was out of the ring"))
+        blamed = [each for each in away.values() if each != NOBODY]
+        numbers.append(culprits.number(blamed, "it was out of the ring"))
     return np.repeat(np.array(numbers, np.int32), np.diff([*rows, len(run.rounds["round"])]))
 
 
@@ -97,7 +104,7 @@ def of_ending(run: Run) -> Ending:
         return Ending(time, False, Culprit(losses[0].who, losses[0].why))
     if any(event.what == "finished" for event in last):
         return Ending(time, True, Culprit((), "its workers ended without an error"))
-    if gone := [event for event in last if event.what in ("missing", "left")]:
+    if gone := [e for e in last if e.what in ("missing", "left") and e.why != DRAINED]:
         gravest = max(gone, key=_gravity)
         return Ending(time, False, Culprit(gravest.who, gravest.why))
     has_failed = any(event.what == "failed" for event in last)
@@ -109,9 +116,9 @@ def row_of(run: Run, event: Event) -> int:
     return int(np.searchsorted(run.rounds["round"], event.round))
 
 
-def _gravity(event: Event) -> tuple[int, int]:
+def _gravity(event: Event) -> tuple[int, bool, int]:
     """A writer that is itself cut off misses more workers than the other does."""
-    return _FAULTS.index(event.what), -len(event.who)
+    return _FAULTS.index(event.what), event.why != DRAINED, -len(event.who)
 
 
 def _common_end(flows: Sequence[Sequence[int]], workers: Sequence[Worker]) -> list[int]:

@@ -8,7 +8,7 @@ import numpy as np
 
 from ringsum.core.names import some_of
 from ringsum.tools.report.accounts import Accounts
-from ringsum.tools.report.blame import Culprit
+from ringsum.tools.report.blame import DRAINED, Culprit
 from ringsum.tools.report.causes import USEFUL, Cause
 from ringsum.tools.report.reading import NOBODY
 
@@ -167,7 +167,8 @@ def _faults(accounts: Accounts) -> Iterator[Fault]:
     for run in accounts.record.runs:
         for event in run.events:
             has_left = event.what.startswith("left") and event.round <= run.rounds["round"][-1]
-            if (has_left or event.what == "lost") and event.time >= accounts.edges[0]:
+            is_fault = (has_left and event.why != DRAINED) or event.what == "lost"
+            if is_fault and event.time >= accounts.edges[0]:
                 row = max(int(np.searchsorted(accounts.edges[1:], event.time)) - 1, 0)
                 for name, host in map(accounts.record.workers.__getitem__, event.who):
                     yield Fault(event.time, int(accounts.rows["step"][row]), host, name, event.why)

@@ -38,7 +38,7 @@ _FIX_FOR_REASON = {
     "Died": "Start it again under the same name, and it gets its residual back.",
     "Gone": "If its host comes back, start it again under the same name.",
     "Silent": "It is paused, down, or its link is cut or choked. It returns by itself once it can.",
-    "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
+    "Idle": "Its training loop hangs: `ringsum stacks` shows where.",
     "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",
     "NonFinite": "Check its accelerator and its data, then restart it.",
     "Diverged": "Suspect its memory or its processor.",
@@ -146,9 +146,7 @@ def _of_step(metrics: Metrics) -> Iterator[Finding]:
         yield Finding(Cause.COMPUTE, text, fix, awaited)
     if late := [name for name in metrics.awaited_in_collective if name not in metrics.silent]:
         text = f"{some_of(late)} still busy: a collective before {step} is waiting"
-        fix = (
-            "It may be saving, evaluating or replaying. If not, look at its stack, as with py-spy."
-        )
+        fix = "It may be saving, evaluating or replaying. `ringsum stacks` shows where it is."
         yield Finding(Cause.COMPUTE, text, fix, late)
 
 

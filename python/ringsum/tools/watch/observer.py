@@ -59,6 +59,14 @@ class Observer:
         """Has the ring take those hosts for dead. Returns whether it has gone on, and its words."""
         return self._core.say_gone([], hosts, limit)
 
+    def stacks(self, workers: list[str]) -> dict[str, dict[str, Any]]:
+        """For those workers or all, `{"Ok": text}` or `{"Err": why}`."""
+        return dict(json.loads(self._core.stacks(workers)))
+
+    def trace(self, rounds: int, in_full: list[str], limit: float) -> dict[str, dict[str, Any]]:
+        """For each member, `{"Ok": events}` or `{"Err": why}`."""
+        return dict(json.loads(self._core.trace(rounds, in_full, limit)))
+
     def look(self) -> Status:
         try:
             seen = json.loads(self._core.look())

@@ -16,6 +16,7 @@ from prometheus_client.exposition import choose_encoder
 from ringsum import _core
 from ringsum.core.addresses import is_loopback
 from ringsum.core.secret import tag
+from ringsum.launch.board import Board
 from ringsum.tools.watch.metrics import StatusCollector
 from ringsum.tools.watch.monitor import Monitor
 
@@ -42,7 +43,8 @@ class Server(ThreadingHTTPServer):
         super().__init__((str(address), port), _Handler)
         self.monitor = monitor
         self.metrics = CollectorRegistry()
-        self.metrics.register(StatusCollector(lambda: monitor.status))
+        board = Board(monitor.observer.coordinator, monitor.observer.job, secret)
+        self.metrics.register(StatusCollector(lambda: monitor.status, board))
         self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server_port}/"
 
 

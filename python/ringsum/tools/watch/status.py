@@ -145,6 +145,8 @@ class Metrics:
     """The sum of `Sample.stragglers_s`, since this member joined."""
     awaited_in_collective: list[str] = field(default_factory=list)
     """Up to 32 of the live workers that a collective or a save has been waiting for, for 2 s."""
+    figures: dict[str, float | None] = field(default_factory=dict)
+    """A `Job`'s last `loss`, `batches` and `weight`, and the Unix time `saved_at`."""
 
 
 @dataclass(frozen=True)
@@ -181,6 +183,11 @@ class Status:
     metrics: Metrics | None = None
     rendezvous: Rendezvous | None = None
     transfers: list[Transfer] = field(default_factory=list)
+
+    @property
+    def trouble(self) -> str:
+        texts = (f"{finding.text}. {finding.fix}" for finding in self.findings)
+        return next(texts, f"it is {self.state.value}, so its step or its storage is slow")
 
     def finding(self, cause: Cause) -> Finding | None:
         return next((finding for finding in self.findings if finding.cause is cause), None)

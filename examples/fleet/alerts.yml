@@ -35,7 +35,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.worker }} of {{ $labels.ringsum_job }}: {{ $labels.cause }}"
+          summary: "{{ $labels.worker }} on {{ $labels.host }} of {{ $labels.ringsum_job }}: {{ $labels.cause }}"
 
       - alert: RingsumFlapping
         expr: increase(ringsum_rings_total[10m]) > 20
@@ -55,3 +55,30 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.ringsum_job }} wrote off a residual at step {{ $value }}"
+
+      # Set the limit to twice the time between your saves.
+      - alert: RingsumCheckpointOld
+        expr: ringsum_checkpoint_age_seconds > 3600
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ringsum_job }} has saved nothing for {{ $value | humanizeDuration }}"
+
+      - alert: RingsumLossRising
+        expr: avg_over_time(ringsum_loss[10m]) > 1.5 * avg_over_time(ringsum_loss[1h] offset 10m)
+        labels: { severity: ticket }
+        annotations:
+          summary: "The loss of {{ $labels.ringsum_job }} has risen by half; see `ringsum rollback`"
+
+      - alert: RingsumCompressionLow
+        expr: ringsum_compression_ratio < 0.7 * quantile_over_time(0.5, ringsum_compression_ratio[6h])
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.ringsum_job }} compresses only {{ $value | humanize }} times"
+
+      - alert: RingsumNoSpareHost
+        expr: ringsum_spares == 0 and max_over_time(ringsum_spares[1d]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.ringsum_job }} has used its last spare host"

@@ -1,0 +1,113 @@
+"""What one worker measures of itself. It writes a line of JSON for each step, and for each upload.
+
+The moments come from the ring's timeline, and the loads from the kernel's counters.
+"""
+
+import json
+import threading
+import time
+from collections import deque
+from contextlib import ExitStack
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import psutil
+from ringsum import Ring
+from ringsum.core.storage import Bucket
+from ringsum.core.timeline import Event
+
+SLOT_SECONDS = 0.04
+MOMENTS = {"handed": "finish", "encoded": "encode", "received": "receive result"}
+MOMENTS |= {"ready": "ready", "commit": "commit"}
+
+
+def counters(card: str) -> dict[str, float]:
+    net, disk = psutil.net_io_counters(pernic=True)[card], psutil.disk_io_counters()
+    cores = psutil.cpu_times()
+    return {
+        "sent": net.bytes_sent,
+        "got": net.bytes_recv,
+        "cpu": time.process_time(),
+        "machine": sum(cores) - cores.idle - cores.iowait - cores.steal,
+        "stolen": cores.steal,
+        "disk": disk.busy_time / 1e3 if disk else 0.0,
+    }
+
+
+class Probe:
+    def __init__(self, path: Path, card: str) -> None:
+        self._file, self._card = path.open("a", buffering=1), card
+        self._to_wall = time.time() - time.monotonic()
+        self._samples: deque[tuple[float, int, int, float]] = deque(maxlen=2000)
+        self._recording = ExitStack()
+        self._events: list[Event] = []
+        self._counted = counters(card)
+        self._began: float | None = None
+        self._applied: list[dict[str, Any]] = []
+        self.say(at=psutil.Process().create_time(), launched=True)
+        threading.Thread(target=self._sample, daemon=True).start()
+        self._time_uploads()
+
+    def say(self, **record: Any) -> None:
+        rounded = {k: round(v, 3) if isinstance(v, float) else v for k, v in record.items()}
+        line = json.dumps({"at": round(time.time(), 3)} | rounded, separators=(",", ":"))
+        self._file.write(line + "\n")
+
+    def begin(self, ring: Ring) -> None:
+        """At each batch. A step's first writes the last step's line, while its pass sleeps."""
+        if self._began is not None and not self._applied:
+            return
+        now, counted = time.monotonic(), counters(self._card)
+        self._recording.close()
+        events, self._events = self._events, self._recording.enter_context(ring.timeline())
+        if self._began is not None:
+            used = {key: value - self._counted[key] for key, value in counted.items()}
+            used["memory"] = psutil.Process().memory_info().rss >> 20
+            self._applied[0] |= used | self._phases(events, self._began, now)
+        for record in self._applied:
+            self.say(**record)
+        self._began, self._applied, self._counted = now, [], counted
+
+    def applied(self, began: float, **record: Any) -> None:
+        """A step that this worker has only replayed gets no phases."""
+        self._applied.append(
+            {"at": began + self._to_wall, "update": time.monotonic() - began} | record
+        )
+
+    def _phases(self, events: list[Event], began: float, now: float) -> dict[str, Any]:
+        """Seconds after the step's first batch began."""
+        updated = self._applied[0]["at"] - self._to_wall
+        events = [event for event in events if event.start < updated]
+        ends = {event.name: event.start + event.seconds - began for event in events}
+        phases: dict[str, Any] = {key: ends[name] for key, name in MOMENTS.items() if name in ends}
+        phases |= {"began": began + self._to_wall, "next": now - began}
+        phases["codec"] = sum(event.seconds for event in events)
+        handed = began + phases.get("handed", 0.0)
+        samples = [each for each in [*self._samples] if handed - SLOT_SECONDS < each[0]]
+        phases["slots"] = [
+            [round(1e3 * (b[0] - began)), round(1e3 * (b[0] - a[0])), round(1e3 * (b[3] - a[3]))]
+            + [(b[1] - a[1]) >> 10, (b[2] - a[2]) >> 10]
+            for a, b in pairwise(samples)
+            if a[0] < updated
+        ]
+        return phases
+
+    def _sample(self) -> None:
+        """A slot is its end, its length and its CPU in ms, and then the KiB sent and received."""
+        card = Path("/sys/class/net", self._card, "statistics")
+        while True:
+            sent, got = (int((card / f"{way}_bytes").read_bytes()) for way in ("tx", "rx"))
+            self._samples.append((time.monotonic(), sent, got, time.process_time()))
+            time.sleep(SLOT_SECONDS)
+
+    def _time_uploads(self) -> None:
+        create = Bucket.create
+
+        def timed(bucket: Bucket, name: str, data: bytes | memoryview) -> bool:
+            began = time.monotonic()
+            is_ours = create(bucket, name, data)
+            self.say(upload=name, bytes=memoryview(data).nbytes, seconds=time.monotonic() - began)
+            return is_ours
+
+        Bucket.create = timed  # type: ignore[method-assign, assignment]

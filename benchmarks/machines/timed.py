@@ -1,0 +1,174 @@
+"""A `Job` whose passes sleep as if a device were computing, and which measures every step.
+
+    ringsum run --hosts 256 -- python -m benchmarks.machines.timed s3://bucket/exp RECORDS
+    python -m benchmarks.machines.table RECORDS --rate 10e9     # with all hosts' records
+
+By default it is the reference job. `--day` makes it the harder one: four batches of speech a step,
+whose costs vary, and a real AdamW. A wrong answer ends the worker, and shows in the table.
+"""
+
+import argparse
+import logging
+import os
+import time
+import zlib
+from collections.abc import Iterator
+from itertools import accumulate, groupby
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from ringsum.lab.bench.job import Mix
+from ringsum.lab.bench.mixes import shapes_of
+from ringsum.torch import Batches, Job
+from torch import Tensor
+
+from benchmarks.goodput.rows import BATCH_SECONDS, SPEECH, STEP_SECONDS, SpeechCost
+from benchmarks.machines.probe import Probe
+
+STAGES, OFFSETS, SAMPLE, MOST_BATCHES = 32, 1 << 16, 256, 1 << 18
+DAY_BATCHES = 4
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0.0, moment - time.monotonic()))
+
+
+def ticket(epoch: Any, unit: Any) -> Any:
+    """Summed exactly, so that a step shows which batches it has."""
+    return (unit * 2_654_435_761 + epoch * 40_503) % 1_000_003
+
+
+class Stage(torch.autograd.Function):
+    """Its gradients are given, and are ready when its part of the backward pass has ended."""
+
+    @staticmethod
+    def forward(context: Any, loss: Tensor, make: Any, clock: Any, *weights: Tensor) -> Tensor:
+        context.make, context.clock = make, clock
+        return loss.clone()
+
+    @staticmethod
+    def backward(context: Any, upstream: Tensor) -> Any:
+        gradients = context.make()
+        sleep_until(next(context.clock))
+        return upstream, None, None, *gradients
+
+
+class Script:
+    def __init__(self, given: argparse.Namespace) -> None:
+        self.is_day, values = given.day, int(given.values)
+        self.probe = Probe(given.records / f"{os.uname().nodename}-{os.getpid()}.jsonl", given.card)
+        shapes = shapes_of(Mix.SPEECH, values).values()
+        self.weights = torch.nn.ParameterList(torch.ones(shape) for shape in shapes)
+        self.tensors = [*self.weights]
+        sizes = [weight.numel() for weight in self.tensors]
+        self.ends = [*accumulate(sizes)]
+        stages = groupby(range(len(sizes)), lambda at: self.ends[at] * STAGES // values)
+        self.stages = [[*stage] for _, stage in stages]
+        self.sampled = sorted(range(len(sizes)), key=sizes.__getitem__)[-1:-32:-4]
+        torch.manual_seed(given.seed)
+        self.pool = torch.randn(max(sizes) + 16 * OFFSETS)
+        self.durations = np.random.default_rng(given.seed).gamma(4, 3, given.items).clip(0.3, 40)
+        self.seen = np.zeros(MOST_BATCHES, np.int64)
+        """For each batch, a bit for each epoch in which it has counted."""
+        self.optimizer = torch.optim.AdamW(self.tensors, 1e-3, fused=True)
+        self.job = Job(
+            self.weights,
+            self.optimizer,
+            state={"seen": self.seen},
+            checkpoints=given.folder,
+            save_every=int(given.save_every) if given.save_every.isdigit() else given.save_every,
+            seed=given.seed,
+            log=lambda record: self.probe.say(log=record),
+            progress=False,
+        )
+
+    def train(self) -> None:
+        items = range(len(self.durations))
+        if self.is_day:
+            data = Batches.by_duration(items, self.durations, BATCH_SECONDS, list)
+        else:
+            data = Batches(items, 1, list)
+        self.probe.say(built=True)
+        micro_batches = DAY_BATCHES if self.is_day else 1
+        self.job.run(self.loss, data, epochs=60, update=self.update, micro_batches=micro_batches)
+
+    def cost(self, items: list[int]) -> float:
+        if not self.is_day:
+            return STEP_SECONDS
+        assert isinstance(SPEECH.cost, SpeechCost)
+        share = SPEECH.cost.of(len(items), self.durations[items].max())
+        return float(STEP_SECONDS / DAY_BATCHES * share)
+
+    def gradient(self, batch: int, at: int) -> Tensor:
+        """A window on the pool. It is copied only if later batches will be added to it."""
+        weight = self.tensors[at]
+        start = (self.ends[at] // 16 + batch) % ((len(self.pool) - weight.numel()) // 16) * 16
+        window = self.pool[start : start + weight.numel()].view(weight.shape)
+        return window.clone() if self.is_day else window
+
+    def clock(self, seconds: float) -> Iterator[float]:
+        began = time.monotonic()
+        for before in reversed(self.stages[:-1]):
+            yield began + seconds * (1 - self.ends[before[-1]] / self.ends[-1])
+        yield began + seconds
+
+    def loss(self, items: list[int]) -> Tensor:
+        began, seconds = time.monotonic(), self.cost(items)
+        self.probe.begin(self.ring)
+        batch, loss = ticket(*self.job.batch[:2]), torch.zeros(())
+        clock = self.clock(2 / 3 * seconds)
+        for stage in self.stages:
+
+            def make(stage: list[int] = stage) -> list[Tensor]:
+                return [self.gradient(batch, at) for at in stage]
+
+            loss = Stage.apply(loss, make, clock, *(self.tensors[at] for at in stage))
+        sample = torch.cat([self.gradient(batch, at).view(-1)[:SAMPLE] for at in self.sampled])
+        self.job.add(ticket=batch, sample=sample, seconds=seconds)
+        sleep_until(began + seconds / 3)
+        return loss
+
+    @property
+    def ring(self) -> Any:
+        return self.job._running[2]._exchange.ring
+
+    def update(self) -> None:
+        job, began = self.job, time.monotonic()
+        epochs, units, _ = np.array(job.batches).T
+        if ticket(epochs, units).sum() != job.sums["ticket"]:
+            raise AssertionError(f"step {job.step} has summed other batches than it lists")
+        if (self.seen[units] >> epochs & 1).any():
+            raise AssertionError(f"step {job.step} counts a batch again")
+        np.bitwise_or.at(self.seen, units, 1 << epochs)
+        mean = torch.cat([self.tensors[at].grad.view(-1)[:SAMPLE] for at in self.sampled])
+        true = job.sums["sample"] / job.weight
+        if self.is_day:
+            self.optimizer.step()
+        else:  # A device would update the rest, as a part of its compute.
+            for weight in self.tensors:
+                weight.data.view(-1)[:SAMPLE] -= weight.grad.view(-1)[:SAMPLE]
+        model = torch.cat([weight.data.view(-1)[:SAMPLE] for weight in self.tensors])
+        self.probe.applied(
+            began,
+            step=job.step,
+            name=self.ring.name,
+            model=zlib.crc32(model.numpy().data),
+            error=float((mean - true).norm() / true.norm()),
+            cost=float(job.sums["seconds"]),
+        )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", help="for checkpoints, shared by all hosts")
+    parser.add_argument("records", type=Path, help="a folder on this host")
+    parser.add_argument("--values", type=float, default=1.2e9)
+    parser.add_argument("--day", action="store_true")
+    parser.add_argument("--items", type=int, default=MOST_BATCHES, help="in the data")
+    parser.add_argument("--save-every", default="10", help='steps, or a time such as "90s"')
+    parser.add_argument("--card", default="eth0", help="the network's interface")
+    parser.add_argument("--seed", type=int, default=0)
+    logging.basicConfig(level=logging.INFO, format="%(created).2f %(message)s")
+    Script(parser.parse_args()).train()

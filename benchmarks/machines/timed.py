@@ -10,6 +10,7 @@ whose costs vary, and a real AdamW. A wrong answer ends the worker, and shows in
 import argparse
 import logging
 import os
+import random
 import time
 import zlib
 from collections.abc import Iterator
@@ -22,12 +23,13 @@ import torch
 from ringsum.lab.bench.job import Mix
 from ringsum.lab.bench.mixes import shapes_of
 from ringsum.torch import Batches, Job
+from ringsum.torch.memory import allocate
 from torch import Tensor
 
 from benchmarks.goodput.rows import BATCH_SECONDS, SPEECH, STEP_SECONDS, SpeechCost
 from benchmarks.machines.probe import Probe
 
-STAGES, OFFSETS, SAMPLE, MOST_BATCHES = 32, 1 << 16, 256, 1 << 18
+STAGES, OFFSETS, SAMPLE, MOST_BATCHES = 32, 1 << 20, 256, 1 << 18
 DAY_BATCHES = 4
 
 
@@ -60,7 +62,8 @@ class Script:
         self.is_day, values = given.day, int(given.values)
         self.probe = Probe(given.records / f"{os.uname().nodename}-{os.getpid()}.jsonl", given.card)
         shapes = shapes_of(Mix.SPEECH, values).values()
-        self.weights = torch.nn.ParameterList(torch.ones(shape) for shape in shapes)
+        # A device would hold the weights, so they take no memory here until they are written.
+        self.weights = torch.nn.ParameterList(allocate(shape, torch.float32) for shape in shapes)
         self.tensors = [*self.weights]
         sizes = [weight.numel() for weight in self.tensors]
         self.ends = [*accumulate(sizes)]
@@ -68,7 +71,12 @@ class Script:
         self.stages = [[*stage] for _, stage in stages]
         self.sampled = sorted(range(len(sizes)), key=sizes.__getitem__)[-1:-32:-4]
         torch.manual_seed(given.seed)
-        self.pool = torch.randn(max(sizes) + 16 * OFFSETS)
+        self.pool = torch.randn(max(sizes) + OFFSETS)
+        mine = random.randrange(OFFSETS)
+        self.gradients = [
+            allocate(weight.shape, torch.float32).copy_(self.window(mine, at))
+            for at, weight in enumerate(self.tensors)
+        ]
         self.durations = np.random.default_rng(given.seed).gamma(4, 3, given.items).clip(0.3, 40)
         self.seen = np.zeros(MOST_BATCHES, np.int64)
         """For each batch, a bit for each epoch in which it has counted."""
@@ -101,12 +109,17 @@ class Script:
         share = SPEECH.cost.of(len(items), self.durations[items].max())
         return float(STEP_SECONDS / DAY_BATCHES * share)
 
-    def gradient(self, batch: int, at: int) -> Tensor:
-        """A window on the pool. It is copied only if later batches will be added to it."""
+    def window(self, offset: int, at: int) -> Tensor:
         weight = self.tensors[at]
-        start = (self.ends[at] // 16 + batch) % ((len(self.pool) - weight.numel()) // 16) * 16
-        window = self.pool[start : start + weight.numel()].view(weight.shape)
-        return window.clone() if self.is_day else window
+        start = (self.ends[at] + offset) % (len(self.pool) - weight.numel())
+        return self.pool[start : start + weight.numel()].view(weight.shape)
+
+    def gradient(self, batch: int, at: int) -> Tensor:
+        """A device's costs the host nothing, so at full size only its first values are new."""
+        if self.is_day:
+            return self.window(batch, at).clone()
+        self.gradients[at].view(-1)[:SAMPLE] = self.window(batch, at).view(-1)[:SAMPLE]
+        return self.gradients[at].detach()
 
     def clock(self, seconds: float) -> Iterator[float]:
         began = time.monotonic()
@@ -125,7 +138,7 @@ class Script:
                 return [self.gradient(batch, at) for at in stage]
 
             loss = Stage.apply(loss, make, clock, *(self.tensors[at] for at in stage))
-        sample = torch.cat([self.gradient(batch, at).view(-1)[:SAMPLE] for at in self.sampled])
+        sample = torch.cat([self.window(batch, at).view(-1)[:SAMPLE] for at in self.sampled])
         self.job.add(ticket=batch, sample=sample, seconds=seconds)
         sleep_until(began + seconds / 3)
         return loss

@@ -10,7 +10,7 @@ from collections import deque
 from contextlib import ExitStack
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
 from ringsum import Ring
@@ -20,6 +20,20 @@ from ringsum.core.timeline import Event
 SLOT_SECONDS = 0.04
 MOMENTS = {"handed": "finish", "encoded": "encode", "received": "receive result"}
 MOMENTS |= {"ready": "ready", "commit": "commit"}
+
+
+class _Sample(NamedTuple):
+    at: float
+    cpu: float
+    sent: int
+    got: int
+
+
+def _slot(first: _Sample, last: _Sample, origin: float) -> list[int]:
+    """Its end, its length and its CPU in ms, and then the KiB sent and received."""
+    seconds = last.at - origin, last.at - first.at, last.cpu - first.cpu
+    moved = last.sent - first.sent, last.got - first.got
+    return [*(round(1e3 * each) for each in seconds), *(each >> 10 for each in moved)]
 
 
 def counters(card: str) -> dict[str, float]:
@@ -39,7 +53,7 @@ class Probe:
     def __init__(self, path: Path, card: str) -> None:
         self._file, self._card = path.open("a", buffering=1), card
         self._to_wall = time.time() - time.monotonic()
-        self._samples: deque[tuple[float, int, int, float]] = deque(maxlen=2000)
+        self._samples: deque[_Sample] = deque(maxlen=2000)
         self._recording = ExitStack()
         self._events: list[Event] = []
         self._counted = counters(card)
@@ -84,21 +98,15 @@ class Probe:
         phases |= {"began": began + self._to_wall, "next": now - began}
         phases["codec"] = sum(event.seconds for event in events)
         handed = began + phases.get("handed", 0.0)
-        samples = [each for each in [*self._samples] if handed - SLOT_SECONDS < each[0]]
-        phases["slots"] = [
-            [round(1e3 * (b[0] - began)), round(1e3 * (b[0] - a[0])), round(1e3 * (b[3] - a[3]))]
-            + [(b[1] - a[1]) >> 10, (b[2] - a[2]) >> 10]
-            for a, b in pairwise(samples)
-            if a[0] < updated
-        ]
+        samples = [each for each in [*self._samples] if handed - SLOT_SECONDS < each.at]
+        phases["slots"] = [_slot(a, b, began) for a, b in pairwise(samples) if a.at < updated]
         return phases
 
     def _sample(self) -> None:
-        """A slot is its end, its length and its CPU in ms, and then the KiB sent and received."""
         card = Path("/sys/class/net", self._card, "statistics")
         while True:
             sent, got = (int((card / f"{way}_bytes").read_bytes()) for way in ("tx", "rx"))
-            self._samples.append((time.monotonic(), sent, got, time.process_time()))
+            self._samples.append(_Sample(time.monotonic(), time.process_time(), sent, got))
             time.sleep(SLOT_SECONDS)
 
     def _time_uploads(self) -> None:

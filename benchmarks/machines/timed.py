@@ -1,10 +1,10 @@
 """A `Job` whose passes sleep as if a device were computing, and which measures every step.
 
     ringsum run --hosts 256 -- python -m benchmarks.machines.timed s3://bucket/exp RECORDS
-    python -m benchmarks.machines.table RECORDS --rate 10e9     # with all hosts' records
+    python -m benchmarks.machines.table RECORDS --cores 8       # with all hosts' records
 
 By default it is the reference job. `--day` makes it the harder one: four batches of speech a step,
-whose costs vary, and a real AdamW. A wrong answer ends the worker, and shows in the table.
+whose costs vary, and a real AdamW. The table names any wrong answer.
 """
 
 import argparse
@@ -151,9 +151,9 @@ class Script:
         job, began = self.job, time.monotonic()
         epochs, units, _ = np.array(job.batches).T
         if ticket(epochs, units).sum() != job.sums["ticket"]:
-            raise AssertionError(f"step {job.step} has summed other batches than it lists")
+            self.probe.say(wrong=f"step {job.step} has summed other batches than it lists")
         if (self.seen[units] >> epochs & 1).any():
-            raise AssertionError(f"step {job.step} counts a batch again")
+            self.probe.say(wrong=f"step {job.step} counts a batch again")
         np.bitwise_or.at(self.seen, units, 1 << epochs)
         mean = torch.cat([self.tensors[at].grad.view(-1)[:SAMPLE] for at in self.sampled])
         true = job.sums["sample"] / job.weight

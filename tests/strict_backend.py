@@ -56,7 +56,7 @@ def _check(group, rank, ranks, collective):
         os.pwrite(_record(rank, other), ours, at)
         theirs = os.pread(_record(other, rank), _RECORD_BYTES, at)
         if len(theirs) == _RECORD_BYTES and theirs != ours:
-            _fail(f"process {rank} has come to {what}, and {other} to {theirs.decode().strip()}")
+            _fail(f"the order differs: {rank} has {what}, and {other} {theirs.decode().strip()}")
 
 
 def _record(writer, reader):

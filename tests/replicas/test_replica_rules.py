@@ -14,7 +14,7 @@ def run():
     "case",
     [
         *(f"a_wrapper_keeps_the_rules {layout}" for layout in ("whole", "zero", "sharded")),
-        *(f"the_backend_ends_a_process_for {fault}" for fault in ("thread", "host", "group")),
+        *(f"the_backend_ends_a_process_for {fault}" for fault in ("thread", "host", "order")),
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -1,9 +1,12 @@
 """A transformer under tensor and sharded parallelism computes what plain PyTorch does."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 import torch
 import torch.distributed as dist
-from job_scripts import check_against_plain_pytorch, check_each_item_once, replay, variant
+from job_scripts import check_against_plain_pytorch, check_each_item_once, history, replay, variant
 from meshes import HEAD, Transformer, check_scores, through_a_kill_and_another_layout
 from replica_crews import replicas  # noqa: F401
 from ringsum.checkpoints import Folder
@@ -47,6 +50,15 @@ def test_a_checkpoint_is_the_same_whole_tensors_under_any_layout(replicas, tmp_p
         torch.testing.assert_close(saved["optimizer"]["state"], result[0]["state"], rtol=0, atol=0)
         assert saved["model"]["words.weight"] is saved["model"]["head.weight"]
     check_each_item_once(crew, items=ITEMS)
+    check_against_plain_pytorch(crew)
+
+
+def test_the_last_releases_shards_resume_under_tensor_parallelism(replicas, tmp_path):
+    """366eaa30 made two steps of this script, as "dp=3". The archive has its records too."""
+    shutil.unpack_archive(Path(__file__).parent / "released/sharded-366eaa30.tar.gz", tmp_path)
+    crew = replicas(Transformer, "dp=2 tp=2", 1, 4).ends()
+    assert [len(each["members"]) for each in history(crew)[:3]] == [3, 3, 2]
+    check_each_item_once(crew, 1, ITEMS)
     check_against_plain_pytorch(crew)
 
 

@@ -75,6 +75,33 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 - **A leaver [took a turnover for the job's end](bugs/a-leaver-misses-a-turnover.md).** It now asks the store.
 - **"Two steps" is no longer exact.** Two tests stopped stepping after the second, and their leavers waited in vain.
 
+## A leaver that cannot replay
+
+A view can let such a leaver go from outside, since heirs need only its settled version. But only a member that has caught up can announce damage, flush, or make up a quorum.
+So the leaver gave up at once if it knew of damage, if too few would stay, or if its script had discarded its model. While we wrote tests for those, a fourth case showed:
+any leaver gave up after 6 s if a death left its heirs too few to step.
+
+| option | against |
+|---|---|
+| send word of the damage with the request to go | It mends one case of four. |
+| step out anyway, and wait for a newcomer | The residual is lost if none comes, though the leaver could have flushed. |
+| fetch only the codec's state | An owed sum travels with the model, and a member must take its share. |
+| always fetch a copy, and remove the way from outside | A warned worker would fetch 14 GB before it began to hand over. |
+| **go from outside where that will do, and otherwise come back as any worker does** | In those cases the leaver fetches a model only to drop it. |
+
+A leave now has no way to give up but its timeout, a failed checksum, or the job's end. One that has been let go comes back whenever its ring is blocked, with the parts that it has left, as its restart would.
+
+| script | seeds of 200 that lost the residual before | of 1,000 now |
+|---|--:|--:|
+| `a_leaver_that_cannot_replay_hands_over_though_it_knows_of_damage` | 140 | 0 |
+| `..._flushes_if_too_few_would_stay`, `..._makes_up_the_quorum`, `..._needs_no_model_to_flush` | 200 each | 0 |
+| `a_leaver_that_is_admitted_and_cannot_replay_flushes_if_too_few_would_stay` | 51 | 0 |
+| `a_leaver_that_has_discarded_its_model_hands_over` | 200 | 0 |
+| `a_leaver_comes_back_if_a_death_leaves_too_few_heirs` | 200 | 0 |
+| `leavers_come_back_in_mid_hand_over_to_make_up_the_quorum` | 188 | 0 |
+
+The simulator allows a leaver two sums before its flush or its hand-over. Four of 120,000 schedules passed that, by a leaver that came back, so the count now begins again when a view lets it go.
+
 ## What is left
 
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.

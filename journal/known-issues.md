@@ -10,7 +10,6 @@ What is still open comes first, by class. A test that is marked as removed went 
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| a leaver far behind cannot always hand over | A leaver that is too far behind to replay writes its residual off, aloud, if it also has damage to announce or too few members would stay | loss | new | **partly**: Otherwise it hands over from outside, `test_a_worker_that_is_too_far_behind_to_replay_still_hands_over`. Only a member that has caught up can announce damage, or flush. No test |
 | [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **partly**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. The default quorum now follows a ring that has grown: script `a_grown_ring_survives_a_death_with_a_doubted_store`. The rest stopped 2 of 25 runs of the checks of `Job`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
 | [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **partly**: The rest go on once `ringsum hosts --gone` names the silent. Without that word, or with nobody who holds the last step, it needs a resume; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
 | [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **partly**: `test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. Left: saves with no label, and a name that is never saved again; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
@@ -71,6 +70,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [a leaver far behind cannot always hand over](handing-over-a-residual.md#a-leaver-that-cannot-replay) | A leaver that is too far behind to replay writes its residual off, aloud, if it also has damage to announce or too few members would stay. So does any leaver whose heirs become too few | loss | new | **fixed**: `test_a_leaver_that_cannot_replay_loses_nothing_though_too_few_would_stay`, and eight scripts |
 | [a leaver misses a turnover](bugs/a-leaver-misses-a-turnover.md) | A leaver that has missed its view takes a full turnover of its old ring for the job's end, and writes its residual off, aloud | loss | new | **fixed**: It asks the store, and if cut off it tries until its own deadline. One that can reach nobody is a lost machine. Script `a_leaver_that_misses_a_turnover_asks_the_store` |
 | [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **fixed** for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. **Impossible** for a lost machine or a load. **Stock** for a save that is not exact, and for the older residual of a discarded step: PowerSGD's hook loses both. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step`, `test_by_default_a_periodic_save_is_exact_if_a_thousand_steps_lie_between`, `tests/pytorch/test_stock_feedback.py` |
 | [a load parts a list under two keys](bugs/a-load-parts-a-list-under-two-keys.md) | A load parts one list that a `Job`'s state has under two keys, or a NumPy array that two of its containers share | wrong | new | **fixed**: A load keeps it as one object among dicts and lists. Where an object or a view takes part, a write to it is refused. `test_a_load_keeps_a_part_that_containers_have_under_two_keys` |

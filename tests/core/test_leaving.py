@@ -1,5 +1,6 @@
 """Nobody waits for a worker that calls `leave()`, and it loses nothing or says so."""
 
+import contextlib
 import math
 import time
 from collections.abc import Sequence
@@ -59,6 +60,32 @@ def test_a_worker_that_is_too_far_behind_to_replay_still_hands_over(job: Job) ->
     for _ in range(4):
         job.step(others)
     assert_they_leave(job, others, [leaver])
+
+
+@pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
+@pytest.mark.parametrize("quorum", [{}, {"min_workers": 2}], ids=["majority", "min_workers"])
+def test_a_leaver_that_cannot_replay_loses_nothing_though_too_few_would_stay(
+    job: Job, quorum: Any, callbacks: Any
+) -> None:
+    loads: list[bytes] = []
+    callbacks = callbacks and {**callbacks, "load_state": loads.append}
+    stayer, victim, leaver = rings = job.found(3, step_timeout=2, history=0, **quorum, **callbacks)
+    job.step(rings)
+    for _ in range(4):
+        job.step([stayer, victim])
+    crash(victim)
+    loads.clear()
+    given, sums = [stayer.residuals(), leaver.residuals()], []
+    leaving = job.start(lambda: leaver.leave(60, stay=0))
+    while not leaving.done():
+        with contextlib.suppress(ringsum.StepAborted):
+            sums.append(copy((step := stayer.allreduce(ours := gradient(SHAPES, len(sums)))).sums))
+            given.append(ours)
+            if step.flushed:
+                break
+    assert leaving.result() == (not quorum), "False says that the job stands still"
+    np.testing.assert_allclose(total([*sums, stayer.residuals()]), total(given), atol=0.02)
+    assert not (loads or stayer.write_offs or leaver.write_offs)
 
 
 @pytest.mark.parametrize(

@@ -151,6 +151,8 @@ pub enum State {
     Served,
     /// Its gradient is in a step that began after the script came to this line.
     Counts,
+    /// Its `leave` has ended with all its residual handed over or flushed.
+    Cleared,
 }
 
 impl FromStr for Script {
@@ -224,6 +226,7 @@ impl Script {
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
             [who @ .., "served"] => (who, State::Served),
+            [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
         };

@@ -232,8 +232,19 @@ impl<S: Kept> CatchUp<S> {
     pub fn snapshot_wanted(&self, worker: &Consensus) -> Option<u64> {
         let is_of_use = !self.is_admitted_first() || worker.rank().is_some();
         let is_named = || self.unchecked_namesake(worker.view()).is_none();
-        (self.needs_snapshot() && is_of_use && is_named() && worker.has_way_for_snapshot())
+        let is_needed = !(worker.has_stepped_out() || self.leaves_from_behind(worker));
+        let is_due = self.needs_snapshot() && is_needed && is_of_use;
+        (is_due && is_named() && worker.has_way_for_snapshot())
             .then(|| self.useless_before.max(worker.position().round))
+    }
+
+    /// Whether we ask to be let go as we are. A ring that is blocked writes no view without us.
+    fn leaves_from_behind(&self, worker: &Consensus) -> bool {
+        self.needs_snapshot() && worker.can_leave_from_behind() && !self.is_ring_blocked()
+    }
+
+    fn is_ring_blocked(&self) -> bool {
+        self.ring.as_ref().is_some_and(|ring| ring.blocked.is_some())
     }
 
     /// Whether the ring is to admit us, and wait while we fetch a snapshot of its very first round.
@@ -277,7 +288,7 @@ impl<S: Kept> CatchUp<S> {
     /// The round at the worker's position cannot be replayed.
     pub fn cannot_replay(&mut self, worker: &Consensus, why: Unreplayable) {
         let Position { round, step, .. } = worker.position();
-        if worker.can_leave_from_behind() {
+        if worker.is_leaving() {
             self.want_snapshot(round + 1);
         } else if self.shares_model {
             self.outbox.warn(format!("fetching a copy of the model, since {why} its next step"));
@@ -414,6 +425,9 @@ impl<S: Kept> CatchUp<S> {
                 return self.fail(Failure::MembersDead);
             }
         }
+        if self.is_ring_blocked() {
+            worker.come_back_to_leave();
+        }
         // A leaver that has been let go follows only the views.
         if worker.has_stepped_out() {
             return;
@@ -492,10 +506,9 @@ impl<S: Kept> CatchUp<S> {
             self.replay.advance(round..end, &sources, &mut self.outbox);
         }
         // A ring that is blocked will not evict the holders that are silent.
-        let is_blocked = self.ring.as_ref().is_some_and(|ring| ring.blocked.is_some());
         match self.replay.obstacle() {
             Some(Obstacle::Lost(why)) if self.ring.is_some() => self.cannot_replay(worker, why),
-            Some(Obstacle::Silence) if is_blocked && self.shares_model => {
+            Some(Obstacle::Silence) if self.is_ring_blocked() && self.shares_model => {
                 self.cannot_replay(worker, Unreplayable::Forgotten);
             }
             Some(Obstacle::Disputed) => self.fail(Failure::Disputed { round }),
@@ -535,7 +548,7 @@ impl<S: Kept> CatchUp<S> {
         // A short ring may die before our caller's next step, so we do not wait for that.
         let is_needed =
             self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
-        let leaves = self.needs_snapshot() && worker.can_leave_from_behind();
+        let leaves = self.leaves_from_behind(worker);
         if leaves || (is_close && is_rested && is_fit && (is_present || is_needed)) {
             self.admission.apply(view, checker, &mut self.outbox);
         }

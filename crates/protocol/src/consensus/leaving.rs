@@ -6,6 +6,7 @@
 //! loses patience and closes, what is left of the residual is written off.
 //!
 //! An evicted leaver first replays its way back in. If it cannot, a view lets it go from outside.
+//! Where that will not do, it fetches a copy as any worker would, and drops the model's part of it.
 
 use std::time::Duration;
 
@@ -77,20 +78,27 @@ impl Consensus {
         self.leaving == Leaving::Relays && self.stay.way_out == Some(WayOut::Flush)
     }
 
-    /// Whether we could be let go with no further round, if we cannot catch up. Not if we have
-    /// damage to announce, which takes a member that has.
+    /// Whether we could be let go with no further round. It takes a member that has caught up to
+    /// announce damage, to flush, or to make up a quorum.
     pub fn can_leave_from_behind(&self) -> bool {
-        let is_behind = match self.rank() {
-            Some(_) => self.position.round < self.view.start.round && self.do_enough_stay(),
-            None => self.view.absentee(&self.me.name).is_some(),
+        let is_spared = match self.rank() {
+            Some(_) => self.do_enough_stay(),
+            None => self.view.absentee(&self.me.name).is_some() && !self.view.is_short(),
         };
-        self.leaving == Leaving::Relays && is_behind && self.unannounced_damage().is_empty()
+        self.leaving == Leaving::Relays && is_spared && self.unannounced_damage().is_empty()
     }
 
     /// We cannot catch up. If we were admitted before we knew that, we step out at once.
     pub fn leave_from_behind(&mut self, now: Duration) {
         if self.can_leave_from_behind() && self.rank().is_some() {
             self.step_out(Leaving::HandsOver, now);
+        }
+    }
+
+    /// The ring that has let us go cannot step, and so cannot inherit. It may with us.
+    pub fn come_back_to_leave(&mut self) {
+        if self.leaving == Leaving::HandsOver && self.rank().is_none() {
+            (self.leaving, self.stay.way_out) = (Leaving::Relays, None);
         }
     }
 
@@ -269,7 +277,8 @@ impl Consensus {
         let has_heirs = self.stay.way_out == Some(WayOut::HandOver)
             && self.do_enough_stay()
             && !latest.is_flush();
-        if (is_zero || has_heirs) && !self.in_doubt() {
+        // A residual that has been written off cannot count, whatever came of our last attempt.
+        if (is_zero || has_heirs) && (!self.in_doubt() || version.is_none()) {
             // Nobody else may know what we have dropped, so a view must say so before we go.
             let is_our_loss =
                 |it: &_| matches!(it, Proposal::Damaged { worker, .. } if *worker == self.me.name);

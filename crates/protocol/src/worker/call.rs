@@ -87,6 +87,8 @@ pub enum Task<B: Backend> {
         seen: Position,
         codec: Option<Bytes>,
         owed: Option<Owed>,
+        /// A leaver needs only the codec and the owed sum of a copy, and leaves its model alone.
+        drops_model: bool,
     },
     /// The sums of a step that we were late for, to where the caller reads them.
     Decode(B::Sums),
@@ -204,7 +206,20 @@ impl Call {
                 return wait(worker);
             }
         }
+        if self.fetches_to_leave(worker)
+            && !worker.settling.is_busy
+            && let Some(task) = self.transfer_task(worker, now)
+        {
+            return Turn::Do(task);
+        }
         self.check(worker, now)
+    }
+
+    /// Whether we are a leaver that must take part in a round, and needs a copy for that.
+    fn fetches_to_leave<B: Backend>(&self, worker: &Worker<B>) -> bool {
+        matches!(self.goal, Goal::Leave { .. })
+            && worker.failure.is_none()
+            && worker.catch_up.snapshot_wanted(&worker.consensus).is_some()
     }
 
     pub fn performed<B: Backend>(
@@ -298,7 +313,8 @@ impl Call {
             Describe => worker.snapshots.earlier_codecs.get(&seen.round).cloned(),
             _ => None,
         };
-        Some(Task::Transfer { task, seen, codec, owed: worker.delivery.owed.clone() })
+        let (owed, drops_model) = (worker.delivery.owed.clone(), !self.is_at_rest());
+        Some(Task::Transfer { task, seen, codec, owed, drops_model })
     }
 
     /// Whether we are in the middle of loading a model. A worker that is left with half of one, and
@@ -327,6 +343,7 @@ impl Call {
 
     fn check<B: Backend>(&mut self, worker: &mut Worker<B>, now: Duration) -> Turn<B> {
         let must_say_stale = self.must_say_stale(worker);
+        let is_fetching = self.fetches_to_leave(worker);
         let limit = &mut self.limit;
         let ended = match self.goal {
             _ if is_absence_from_lockstep(&self.goal, worker) => {
@@ -386,6 +403,11 @@ impl Call {
                     limit.began = now;
                 }
                 worker.catch_up.caller_is_here(now);
+                if std::mem::take(&mut self.has_loaded) {
+                    worker.snapshots.machine.call_ended(now);
+                    *limit = WaitLimit::new(now);
+                    relay(worker, now);
+                }
                 let abort = |why: &str| Some(Err(Error::StepAborted(why.to_owned())));
                 if worker.consensus.has_left() {
                     Some(Ok(()))
@@ -393,11 +415,6 @@ impl Call {
                     abort("it fails its checksum; suspect this machine's memory, or its state_dir")
                 } else if now >= until {
                     abort("its time ran out")
-                } else if worker.catch_up.needs_snapshot()
-                    && !(worker.consensus.has_stepped_out()
-                        || worker.consensus.can_leave_from_behind())
-                {
-                    abort("it is too far behind to take part in a step")
                 } else {
                     match next_round(worker, now) {
                         Some(Turn::Return(_)) => {
@@ -409,7 +426,10 @@ impl Call {
                         Some(turn) => return turn,
                         None => {
                             let error = limit.reached(worker, now);
-                            error.filter(|_| !may_yet_hand_over(worker, now - limit.began)).map(Err)
+                            let waited = now - limit.began;
+                            let has_hope = may_yet_hand_over(worker, waited)
+                                || (is_fetching && !is_without_progress(worker, waited, now));
+                            error.filter(|_| !has_hope).map(Err)
                         }
                     }
                 }

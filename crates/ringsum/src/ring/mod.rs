@@ -311,8 +311,9 @@ impl Ring {
     fn perform(&self, task: Task<Workspace>, caller: &mut dyn Caller) -> Performed<Workspace> {
         let node = &self.node;
         match task {
-            Task::Transfer { task, seen, codec, owed } => {
-                self.transfer(task, seen, (codec, owed), caller.state()).map_or_else(
+            Task::Transfer { task, seen, codec, owed, drops_model } => {
+                let model = if drops_model { &mut NoState } else { caller.state() };
+                self.transfer(task, seen, (codec, owed), model).map_or_else(
                     |error| Performed::Raised {
                         is_interrupt: caller.state().is_interrupt(&error),
                         error,

@@ -266,6 +266,9 @@ impl Process {
                     format_args!("enters ring {}.{:x}", view.ring.number, view.ring.nonce),
                 );
                 self.ring = view.ring;
+                if view.leavers().any(|it| it.worker == self.me) {
+                    self.trainer.note_let_go();
+                }
                 env.checker.entered(&view, env.now(), env.scenario.write_off_after);
                 env.stats.rings_beyond_workers +=
                     u64::from(view.members.len() > env.scenario.quorum.workers);

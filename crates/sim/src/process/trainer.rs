@@ -101,6 +101,11 @@ impl Trainer {
         self.was_ever_bad
     }
 
+    /// Its leave has had its answer. If the ring needs it back, it counts its sums afresh.
+    pub fn note_let_go(&mut self) {
+        self.flush_awaited_for = self.flush_awaited_for.map(|_| 0);
+    }
+
     pub fn wake(&mut self) {
         self.call.iter_mut().for_each(|(_, _, due)| *due = Duration::ZERO);
     }
@@ -438,7 +443,7 @@ impl Process {
     pub(super) fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
         promise!("lockstep", env.scenario.patience.is_none(), "{:?} replays or copies", self.name);
         match task {
-            Task::Transfer { task, seen, codec, owed } => match (&task, codec) {
+            Task::Transfer { task, seen, codec, owed, .. } => match (&task, codec) {
                 (transfer::Task::Describe, None) => {
                     Performed::Transfer(transfer::Outcome::Failed("its codec has moved on".into()))
                 }

@@ -8,6 +8,7 @@ use ringsum_protocol::Fault;
 use super::World;
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
+use crate::env::host_of;
 use crate::harm::Harm;
 use crate::network::{Partitioned, STORE, Side};
 use crate::script::{Deed, Hosts, Line, Script, State};
@@ -107,6 +108,7 @@ impl World {
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
             State::Served | State::Votes => just == Some((host, state)),
+            State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
     }

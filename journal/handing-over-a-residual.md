@@ -79,7 +79,7 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 
 A view can let such a leaver go from outside, since heirs need only its settled version. But only a member that has caught up can announce damage, flush, or make up a quorum.
 So the leaver gave up at once if it knew of damage, if too few would stay, or if its script had discarded its model. While we wrote tests for those, a fourth case showed:
-any leaver gave up after 6 s if a death left its heirs too few to step.
+any leaver gave up after 6 s if a death left its heirs too few to step. And with no `state`, a worker that was too far behind failed before its script could call `leave()`. It now fails only once its caller is back.
 
 | option | against |
 |---|---|

@@ -69,7 +69,8 @@ def test_a_leaver_that_cannot_replay_loses_nothing_though_too_few_would_stay(
 ) -> None:
     loads: list[bytes] = []
     callbacks = callbacks and {**callbacks, "load_state": loads.append}
-    stayer, victim, leaver = rings = job.found(3, step_timeout=2, history=0, **quorum, **callbacks)
+    rings = job.found(3, step_timeout=2, history=0, **quorum, **callbacks)
+    stayer, victim, leaver = rings
     job.step(rings)
     for _ in range(4):
         job.step([stayer, victim])
@@ -79,7 +80,8 @@ def test_a_leaver_that_cannot_replay_loses_nothing_though_too_few_would_stay(
     leaving = job.start(lambda: leaver.leave(60, stay=0))
     while not leaving.done():
         with contextlib.suppress(ringsum.StepAborted):
-            sums.append(copy((step := stayer.allreduce(ours := gradient(SHAPES, len(sums)))).sums))
+            step = stayer.allreduce(ours := gradient(SHAPES, len(sums)))
+            sums.append(copy(step.sums))
             given.append(ours)
             if step.flushed:
                 break

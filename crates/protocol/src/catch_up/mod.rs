@@ -506,7 +506,12 @@ impl<S: Kept> CatchUp<S> {
             self.replay.advance(round..end, &sources, &mut self.outbox);
         }
         // A ring that is blocked will not evict the holders that are silent.
+        // With no model to load that would end us, but our caller may come only to leave.
+        let is_patient = !self.shares_model
+            && worker.rank().is_none()
+            && !self.is_caller_present(self.outbox.now);
         match self.replay.obstacle() {
+            Some(Obstacle::Lost(_)) if is_patient => {}
             Some(Obstacle::Lost(why)) if self.ring.is_some() => self.cannot_replay(worker, why),
             Some(Obstacle::Silence) if self.is_ring_blocked() && self.shares_model => {
                 self.cannot_replay(worker, Unreplayable::Forgotten);

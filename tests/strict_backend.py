@@ -8,6 +8,7 @@
 It writes a record of the collectives in the current folder.
 """
 
+import atexit
 import os
 import secrets
 import sys
@@ -20,7 +21,7 @@ import torch.distributed as dist
 
 NAME, BROKEN = "strict", 86
 """Its name, and the exit code."""
-_RECORD_BYTES = 100
+_RECORD_BYTES, _HOOK = 100, 1 << 40
 _shared = Counter()
 """How many collectives this process has had with each other."""
 _files = {}
@@ -37,7 +38,9 @@ def _create(options, _):
     elif dist.group.WORLD.bound_device_id and _is_called_by("/ringsum/replicas/"):
         _fail("ringsum has split the communicator of the whole job")
     check = partial(_check, options.group_id[:20], ranks[options.group_rank], ranks)
-    options.process_group.register_pre_hook(1 << 40, check)
+    options.process_group.register_pre_hook(_HOOK, check)
+    # A group that outlived the interpreter with a hook of Python's would crash the process.
+    atexit.register(options.process_group.unregister_pre_hook, _HOOK)
     place = options.group_rank, options.group_size
     return dist.ProcessGroupGloo(options.store, *place, options.timeout)
 

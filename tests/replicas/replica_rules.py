@@ -49,7 +49,7 @@ def the_backend_ends_a_process_for(fault):
             for each in [dist.all_reduce(torch.ones(1), group=x, async_op=True) for x in ordered]:
                 each.wait()
 
-    assert strict_backend.BROKEN in run(script, 1)
+    assert {*run(script, 1)} - {1} == {strict_backend.BROKEN}
     assert fault in log().partition("NCCL would not allow this")[2]
 
 

@@ -25,7 +25,7 @@ pub struct TimeSplit {
     pub compute: f32,
     /// Until the last member had handed in its gradient.
     pub others: f32,
-    /// From then until that member held the result.
+    /// From then until the commit.
     pub sum: f32,
     pub update: f32,
 }
@@ -42,6 +42,9 @@ pub struct Work {
     pub told: Told,
     /// Of all members, the one whose whole process stood still for longest.
     pub frozen: Option<(usize, f32)>,
+    /// From the last commit to this one. Each member fills that in for itself.
+    #[serde(skip)]
+    pub round_s: f32,
 }
 
 impl Work {
@@ -51,9 +54,11 @@ impl Work {
         Told { data_s, update_s, batch_s }
     }
 
-    /// `sum` is the shortest wait for the result. `None` if no gradient counted.
-    pub fn split(&self, sum: f32) -> Option<TimeSplit> {
+    /// `None` if no gradient counted. The shortest wait for the result is only a lower bound of the
+    /// sum's time, since members come to hold the result one after another.
+    pub fn split(&self, shortest_wait_s: f32) -> Option<TimeSplit> {
         let ((_, longest), work) = (self.longest?, self.mean(self.total_s));
+        let sum = shortest_wait_s.max(self.round_s - longest);
         let Told { data_s: data, update_s: update, .. } = self.mean_told();
         let [compute, others] = [work - data - update, longest - work].map(|it| it.max(0.0));
         Some(TimeSplit { data, compute, others, sum, update })
@@ -78,6 +83,7 @@ impl Work {
                 batch_s: self.told.batch_s + other.told.batch_s,
             },
             frozen: most([self.frozen, other.frozen]),
+            round_s: 0.0,
         }
     }
 }
@@ -116,12 +122,13 @@ impl Stopwatch {
             members: seconds.is_some().into(),
             told: seconds.map(|_| self.by_caller).unwrap_or_default(),
             frozen: (!self.frozen.is_zero()).then_some((rank, self.frozen.as_secs_f32())),
+            round_s: 0.0,
         }
     }
 
-    /// A pause since our vote is told of in the next round.
-    pub fn commit(&mut self, now: Duration) {
+    /// Returns the round's seconds. A pause since our vote is told of in the next round.
+    pub fn commit(&mut self, now: Duration) -> f32 {
         self.frozen -= std::mem::take(&mut self.told);
-        self.since = Some(now);
+        self.since.replace(now).map_or(0.0, |since| now.saturating_sub(since).as_secs_f32())
     }
 }

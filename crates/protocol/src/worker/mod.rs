@@ -535,7 +535,8 @@ impl<B: Backend> Worker<B> {
         self.catch_up.history.commit(&commit, (&view, rank), cut, now);
         let Commit { skipped: late, mut summary, .. } = commit;
         let gradients = if is_step { round.members.len() } else { 0 };
-        self.stopwatch.commit(now);
+        let round_s = self.stopwatch.commit(now);
+        summary.iter_mut().for_each(|summary| summary.work.round_s = round_s);
         self.watch.numbering.commit(at.step, summary.and_then(|summary| summary.mark));
         self.outbox.push(Output::Committed(Record {
             round: at.round,

@@ -79,7 +79,12 @@ pub(crate) fn extra_bits(tree: &Tree, bits: u8, narrow: bool, result_bytes: usiz
     extra_bits
 }
 
-pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<String> {
+pub(crate) fn warning(
+    schedule: Schedule,
+    bits: u8,
+    is_mostly_one_bit: bool,
+    members: usize,
+) -> Option<String> {
     // A flat ring's noise grows with its length, and each bit cuts it to about a quarter.
     let too_long = bits < 8 && members > 4_usize.pow(bits.into()) / 2;
     if schedule == Schedule::Flat && too_long {
@@ -87,7 +92,7 @@ pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<St
             "the flat schedule quantizes each value {members} times in a row, which hurts training at \
              bits={bits}: use schedule=\"auto\", or more bits"
         ))
-    } else if bits == 1 {
+    } else if is_mostly_one_bit {
         Some(
             "1 bit a value can cost accuracy: measure it with `ringsum compare` before you rely on it"
                 .into(),

@@ -18,6 +18,8 @@ const CHEAP_BYTES: usize = 8 << 10;
 const SMALLEST_BYTES: usize = 2 << 10;
 /// Each chunk has owners of its own, and a member needs a link to each.
 pub(crate) const SMALL_STEPS_CHUNKS: usize = 4;
+/// With fewer in a chunk, rounding its bounds would load some owners a few percent more.
+const FEW_BLOCKS: usize = 7;
 const SAMPLED_BLOCKS: usize = 16;
 const SHORT_CHUNKS: usize = 16;
 const SHORTER_BY: usize = 8;
@@ -50,11 +52,20 @@ pub(crate) fn cut(
     let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
     let usual_bytes = total_bytes - short * short_bytes;
     let (count, mut bounds) = (short + usual, vec![0]);
+    // Chunks that lie a lap apart have one owner, which gets each from its whole star. So what a
+    // bound is rounded by is made up in the next lap, and no owner has the longer chunks in all.
+    let is_coarse = usual_bytes / usual < FEW_BLOCKS * block_bytes;
+    let most_excess = if is_coarse { block_bytes.min(LARGEST_BYTES) as isize / 2 } else { 0 };
+    let lap = lap(periods);
+    let mut excesses = vec![0; lap];
     for chunk in 1..count {
         let bytes_before =
             chunk.min(short) * short_bytes + chunk.saturating_sub(short) * usual_bytes / usual;
         let candidates = bounds[chunk - 1] + 1..block_count - (count - chunk);
-        bounds.push(first(candidates, |block| result_len(0..block) >= bytes_before));
+        let excess = &mut excesses[chunk % lap];
+        let over = |block| result_len(0..block) as isize - bytes_before as isize + *excess;
+        bounds.push(first(candidates, |block| over(block) + over(block + 1) >= 0));
+        *excess = over(bounds[chunk]).clamp(-most_excess, most_excess);
     }
     bounds.push(block_count);
     bounds
@@ -66,16 +77,21 @@ pub(crate) fn cut_spare(blocks: Range<usize>, result_bytes: usize) -> impl Itera
     (1..=count).map(move |chunk| blocks.start + blocks.len() * chunk / count)
 }
 
+/// The chunks that give one to each member of the innermost ring.
+fn lap(periods: &[usize]) -> usize {
+    periods.get(1).copied().unwrap_or(1)
+}
+
 /// How many short chunks come before `count` usual ones: whole laps of the innermost ring.
 fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
-    let short = SHORT_CHUNKS.next_multiple_of(periods.get(1).copied().unwrap_or(1));
+    let short = SHORT_CHUNKS.next_multiple_of(lap(periods));
     if count >= 4 * short && count + short <= block_count { short } else { 0 }
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.
 fn count(total_bytes: usize, block_bytes: usize, largest_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
-    let lap = periods.get(1).copied().unwrap_or(1);
+    let lap = lap(periods);
     let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(largest_bytes));
     let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
     // With more chunks than that, some would hold a large block and others next to nothing.

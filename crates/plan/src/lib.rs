@@ -25,10 +25,12 @@ pub use leaves::Leaves;
 use picks::Picks;
 pub use schedule::{Schedule, UnknownSchedule};
 pub use site::{Site, distance, hall_of};
-use tree::Tree;
+use tree::{Group, Tree};
 
 /// With more members, `nested` has three levels or more.
 const LARGE_RING: usize = 96;
+/// The parts in each of the upper stars of `nested`.
+const UPPER_ARITY: usize = 4;
 
 /// One end of a message on its way to a chunk's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,7 @@ impl Path {
 pub struct Plan {
     schedule: Schedule,
     bits: u8,
+    is_mostly_one_bit: bool,
     result_bytes: usize,
     /// By node of the tree.
     extra_bits: Vec<i8>,
@@ -130,7 +133,9 @@ impl Plan {
         };
         let (tree, reduce, gather) = match schedule {
             Schedule::Flat => (Tree::flat(sites.len()), Path::Ring, Path::Ring),
-            Schedule::Nested | Schedule::Auto => (Tree::new(sites, 4), Path::Star, Path::Halving),
+            Schedule::Nested | Schedule::Auto => {
+                (Tree::new(sites, UPPER_ARITY), Path::Star, Path::Halving)
+            }
             Schedule::Direct if tiny || small => (Tree::new(sites, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
@@ -140,7 +145,19 @@ impl Plan {
         let most = if small { chunks::SMALL_STEPS_CHUNKS } else { usize::MAX };
         let bounds = chunks::cut(block_count, result_len, bits, picks.periods(), ends_short, most);
         let extra_bits = bits::extra_bits(&tree, bits, false, result_bytes);
-        Self { schedule, bits, result_bytes, extra_bits, reduce, gather, tree, picks, bounds }
+        let is_mostly_one_bit = bits == 1;
+        Self {
+            schedule,
+            bits,
+            is_mostly_one_bit,
+            result_bytes,
+            extra_bits,
+            reduce,
+            gather,
+            tree,
+            picks,
+            bounds,
+        }
     }
 
     /// Gives a coarser grid to the hops that carry the fewest gradients: 2 bits then make 16x.
@@ -151,6 +168,11 @@ impl Plan {
             extra_bits: bits::extra_bits(&self.tree, self.bits, narrow, self.result_bytes),
             ..self
         }
+    }
+
+    /// Says whether over half of the values have 1 bit. With `two_rounds`, half at most do.
+    pub fn with_mostly_one_bit(self, is_mostly_one_bit: bool) -> Self {
+        Self { is_mostly_one_bit, ..self }
     }
 
     /// Adds the blocks up to `end`, which most steps leave empty. The others keep their chunks.
@@ -216,7 +238,7 @@ impl Plan {
 
     /// Describes the harm, if these settings are known to hurt training.
     pub fn warning(&self) -> Option<String> {
-        bits::warning(self.schedule, self.bits, self.tree.member_count())
+        bits::warning(self.schedule, self.bits, self.is_mostly_one_bit, self.tree.member_count())
     }
 
     /// Climbs from the member towards the root, for as long as it stands for the group.
@@ -229,18 +251,35 @@ impl Plan {
             let position = group.distance(picked, place);
             let at = |position| self.representative(group.parts[(picked + position) % size], chunk);
 
-            let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == position);
+            let stride = self.stride(group, chunk);
+            let hops = (1..size).rev().map(|to| [self.gather.before(to, size), to]);
+            let mut hops = hops.map(|ends| ends.map(|end| end * stride % size));
+            let sinks = hops.clone().filter_map(|[from, to]| (from == position).then_some(to));
             let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == position);
             route.children.extend(senders.map(at));
             route.result_to.splice(0..0, sinks.map(|position| at(position).member));
-            if position != 0 {
+            if let Some([source, _]) = hops.find(|&[_, to]| to == position) {
                 let receiver = self.reduce.next(position, size);
                 route.parent = Some(Hop { member: at(receiver).member, ..at(position) });
-                route.result_from = Some(at(self.gather.before(position, size)).member);
+                route.result_from = Some(at(source).member);
                 break;
             }
         }
         route
+    }
+
+    /// By how much the positions on a result's path are multiplied.
+    ///
+    /// Half of a binomial tree's hops go to the next part, and TCP would give that connection no
+    /// more of a full link than it gives the others. So each lap has other neighbours.
+    fn stride(&self, group: &Group, chunk: usize) -> usize {
+        let size = group.parts.len();
+        if !matches!(self.gather, Path::Halving) || size <= UPPER_ARITY {
+            return 1;
+        }
+        let lap = chunk / self.picks.periods()[group.level + 1];
+        let reaches_all = |stride: &usize| (1..size).all(|it| !(it * stride).is_multiple_of(size));
+        ((2 * lap + 1) % size..).find(reaches_all).expect("one more than the size does")
     }
 
     /// The member that stands for a node of the tree in this chunk, and the bits that it sends.

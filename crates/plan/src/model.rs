@@ -156,9 +156,10 @@ impl Step {
         let Plan { tree, picks, .. } = &self.plan;
         let kinds =
             BTreeMap::from_iter(tree.groups().iter().map(|g| ((g.level, g.parts.len()), g)));
-        let mut sets = BTreeMap::<Vec<usize>, Vec<usize>>::new();
+        let mut sets = BTreeMap::<Vec<[usize; 2]>, Vec<usize>>::new();
         for chunk in 0..self.plan.chunk_count() {
-            let picked = kinds.values().map(|group| picks.pick(group, chunk));
+            let picked =
+                kinds.values().map(|it| [picks.pick(it, chunk), self.plan.stride(it, chunk)]);
             sets.entry(picked.collect()).or_default().push(chunk);
         }
         sets.into_values()

@@ -157,6 +157,29 @@ fn a_large_rings_last_chunks_are_short_and_have_different_owners() {
 }
 
 #[test]
+fn owners_get_equal_bytes_although_a_chunk_has_only_a_few_blocks() {
+    for blocks in 260..700 {
+        let plan = Plan::new(&[""; 16], Auto, 2, blocks, &|blocks| 4300 * blocks.len());
+        let owned = |member| {
+            let chunks = plan.routes(member).into_iter().enumerate();
+            let owned = chunks.filter(|(_, route)| route.parent.is_none());
+            owned.map(|(chunk, _)| plan.blocks(chunk).len()).sum::<usize>()
+        };
+        assert!((0..16).all(|member| (16 * owned(member)).abs_diff(blocks) <= 16), "{blocks}");
+    }
+}
+
+#[test]
+fn no_connection_in_a_star_carries_far_more_results_than_the_others() {
+    for members in 7..=16 {
+        let routes = &Step::new(&[members], Auto, 2, 12_000_000).routes[0];
+        let sent_to = |to| routes.iter().filter(|route| route.result_to.contains(&to)).count();
+        let most = (1..members).map(sent_to).max().unwrap();
+        assert!(most * members <= 3 * routes.len(), "{members}: {most} of {}", routes.len());
+    }
+}
+
+#[test]
 fn chunks_of_the_largest_steps_still_fit_in_a_cache() {
     let plan = Step::new(&[16], Auto, 2, 1_200_000_000).plan;
     let lens = (0..plan.chunk_count()).map(|chunk| message_len(plan.blocks(chunk), 2));

@@ -128,9 +128,12 @@ impl Shape for Blocks {
         let spare = (0..self.tensor_count()).rev().take(self.spare_tensors);
         let spare: usize = spare.map(|tensor| self.layout.tensor_blocks(tensor).len()).sum();
         let blocks = self.layout.block_count();
+        let narrowest = (0..self.tensor_count()).filter(|&it| self.layout.usual_bits(it) == 1);
+        let of_one_bit: usize = narrowest.map(|it| self.layout.tensor_values(it).len()).sum();
         Plan::new(sites, schedule, self.layout.least_bits(), blocks - spare, &result_len)
             .with_spare_blocks(blocks, &result_len)
             .with_narrow_first_hops(self.narrow_first_hops)
+            .with_mostly_one_bit(2 * of_one_bit > self.layout.buffer_len())
     }
 }
 

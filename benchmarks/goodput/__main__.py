@@ -12,6 +12,7 @@ import time
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import ExitStack
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
@@ -21,23 +22,27 @@ from typing import Annotated, Any
 import typer
 from ringsum.lab import Fleet
 
+from benchmarks.goodput.links import Links
 from benchmarks.goodput.rows import ROWS, STEP_SECONDS, Row
 
 MOST_STEP = 1.05 * STEP_SECONDS
 """Of compute for each worker, on average. Larger steps would hide the sum for nothing."""
-MOST_ERROR, LEAST_COSINE = 2.0, 0.25
+MOST_ERROR, LEAST_COSINE = 1.5, 0.25
 """Of a mean, against the true one. Chance gives a cosine of 0.06, and a lost divisor any error."""
+DRAWN_SECONDS = 0.6
 
 Steps = dict[int, list[dict[str, Any]]]
 
 
-def run(row: Row, seed: int) -> Steps:
+def run(row: Row, seed: int, *, draws_links: bool = False) -> Steps:
     """Returns what each worker wrote of each step."""
     with TemporaryDirectory(dir="/dev/shm") as path:
         (folder := Path(path)).joinpath("row").write_bytes(pickle.dumps((row, seed)))
         command = [sys.executable, "-m", f"{__package__}.worker", path]
         options = {"topology": row.topology, "env": {"OMP_NUM_THREADS": "1"}, "output": say}
-        with Fleet(command, row.workers, **options) as fleet:
+        with Fleet(command, row.workers, **options) as fleet, ExitStack() as stack:
+            if links := draws_links and Links(fleet.network):
+                stack.enter_context(links.watching())
             fleet.start()
             while any(worker.running for worker in fleet.workers.values()):
                 made = len(read(folder))
@@ -47,11 +52,17 @@ def run(row: Row, seed: int) -> Steps:
                 if row.faults and made >= row.warm_up:
                     row.faults(fleet, seed)
         steps = read(folder)
+        if links:
+            links.draw([*map(time_of, steps.values())][row.warm_up :], DRAWN_SECONDS)
         items = {tuple(batch): its for batch, its in lines_of(folder, "batches")}
         for line in (line for lines in steps.values() for line in lines if "batches" in line):
             line["batches"] = [items[tuple(batch)] for batch in line["batches"]]
         show_split([each["ringsum"] for each in lines_of(folder, "log")][row.warm_up :])
         return steps
+
+
+def time_of(lines: list[dict[str, Any]]) -> float:
+    return statistics.median(line["at"] for line in lines)
 
 
 def show_split(logged: list[dict[str, float]]) -> None:
@@ -107,7 +118,7 @@ def report(name: str, row: Row, seed: int, steps: Steps) -> bool:
         return False
     wrong = wrong_answers(row, seed, steps)
     timed = [lines for step, lines in steps.items() if step >= row.warm_up - 1]
-    ends = [statistics.median(line["at"] for line in lines) for lines in timed]
+    ends = [*map(time_of, timed)]
     periods = [later - earlier for earlier, later in pairwise(ends)]
     cost = sum(lines[0]["seconds"] for lines in timed[1:]) / row.workers
     if cost / len(periods) > MOST_STEP:
@@ -132,12 +143,13 @@ def main(
     workers: int | None = None,
     values: float | None = None,
     steps: int | None = None,
+    links: Annotated[bool, typer.Option(help="Draw how full the links are.")] = False,
 ) -> None:
     seed, are_right = time.time_ns() % 1_000_000 if seed is None else seed, []
     given = {"workers": workers, "values": values, "steps": steps}
     for name in names:
         row = replace(ROWS[name], **{key: int(value) for key, value in given.items() if value})
-        are_right.append(report(name, row, seed, run(row, seed)))
+        are_right.append(report(name, row, seed, run(row, seed, draws_links=links)))
     raise typer.Exit(int(not all(are_right)))
 
 

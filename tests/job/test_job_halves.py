@@ -142,7 +142,8 @@ def test_the_early_half_travels_before_the_last_batch_is_computed(launch, enviro
             self.record("widths", **ring.tensor_bits)
             return super().loss(items)
 
-    widths = launch(Waiting, 2, **environment).ends().events("widths")[0]
+    widths = (crew := launch(Waiting, 2, **environment).ends()).events("widths")[0]
+    assert "1 bit a value" not in crew.output()
     assert (widths["2:1.weight"], widths["+2:1.weight"]) == (2, 1)
     assert widths["+3:1.bias"] == widths["3:1.bias"] - 1
 

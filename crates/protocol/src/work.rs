@@ -132,3 +132,19 @@ impl Stopwatch {
         self.since.replace(now).map_or(0.0, |since| now.saturating_sub(since).as_secs_f32())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_of_a_step_add_up_although_one_member_holds_the_result_early() {
+        let mut watches = [(); 2].map(|()| Stopwatch::default());
+        watches.iter_mut().for_each(|watch| watch.enter_ring(true, Duration::ZERO));
+        let [first, last] =
+            [0, 1].map(|at| watches[at].vote(at, Some(Duration::from_secs([2, 4][at]))));
+        let work = Work { round_s: watches[0].commit(Duration::from_secs(7)), ..first.add(last) };
+        let TimeSplit { compute, others, sum, .. } = work.split(1.0).unwrap();
+        assert_eq!([compute, others, sum], [3.0, 1.0, 3.0]);
+    }
+}

@@ -5,7 +5,7 @@ so that the last backward pass can hide it. Both are sums in one round with one 
 worker may part each gradient anywhere. journal/two-parts-in-one-round.md has the measurements.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -98,13 +98,19 @@ class Halves:
         return twin
 
     @torch.no_grad()
-    def join(self) -> None:
-        """After the commit, when each `.grad` is its half's sum over one divisor."""
-        for parameter, twin in self._twins.items():
+    def join(self, parameters: Iterable[Tensor], factor: float) -> None:
+        """After the commit, when each `.grad` is its half's sum over one divisor.
+
+        The `factor` mends that divisor, while the sum is still in the cache.
+        """
+        for parameter in parameters:
+            early = self._twins[parameter].grad if parameter in self._twins else None
             if parameter.grad is None:
-                parameter.grad = twin.grad
-            elif twin.grad is not None:
-                private.local(parameter.grad).add_(private.local(twin.grad))
+                parameter.grad = early
+            elif early is not None:
+                private.local(parameter.grad).add_(private.local(early))
+            if parameter.grad is not None and factor != 1:
+                private.local(parameter.grad).mul_(factor)
         self.clear()
 
     def clear(self) -> None:

@@ -462,10 +462,9 @@ class Training:
         for parameter in self._not_summed:
             parameter.grad = None
         exchange.set_gradients(averages)
-        self.halves.join()
-        for parameter in self._recipe.parameters.values() if late_weight else ():
-            if parameter.grad is not None:
-                private.local(parameter.grad).mul_((divisor or 1.0) / weight)
+        if self.halves or late_weight:
+            factor = (divisor or 1.0) / weight if late_weight else 1.0
+            self.halves.join(self._recipe.parameters.values(), factor)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
         loss = total / (weight or 1.0)  # As the ring has divided the gradients.

@@ -11,6 +11,7 @@ from meshes import HEAD, Transformer, check_scores, through_a_kill_and_another_l
 from replica_crews import replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.job import load_checkpoint
+from ringsum.job.replica.state import ShardedState
 from ringsum.torch import Batches, Stream
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict
@@ -138,6 +139,28 @@ def test_compressed_shards_get_the_sums_of_whole_tensors_and_resume_with_their_b
     (tmp_path / "exp").rename(tmp_path / "resumed")
     unbroken = replicas(Pausing, "tp=2", 2, 2).ends().result()
     torch.testing.assert_close(resumed["model"], unbroken["model"], rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("layout", ["whole", "tp=2"])
+def test_only_the_first_process_saves_or_loads_the_owed_sum(replicas, tmp_path, layout):
+    """It is as large as the whole model, which may not fit a server once for each GPU."""
+
+    class Watched(Transformer):
+        epochs, options = None, {"bits": 2, "exact_saves": True}
+
+        def add_tasks(self):
+            def prepare(state, header, usual=ShardedState.prepare):
+                buffers = usual(state, header)
+                paths = zip(state._incoming.shapes, buffers, strict=True)
+                self.record("owed", bytes=sum(b.nbytes for path, b in paths if "(owed)" in path))
+                return buffers
+
+            ShardedState.prepare = prepare
+
+    for steps in 2, 4:
+        crew = replicas(variant(Watched, steps=steps), layout, 2, 2).ends()
+    assert {each["worker"] for each in crew.events("owed") if each["bytes"]} == {"w0", "w1"}
+    assert "written off" not in crew.output()
 
 
 @pytest.mark.parametrize("keys", ["numbers", "names"])

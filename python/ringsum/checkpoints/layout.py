@@ -130,8 +130,9 @@ class Layout:
         if not any(spec.is_sharded for spec in specs):
             each = sum(spec.nbytes for spec in specs) // (writers * SLICE_BYTES) + 1
             return cls(header, specs, [writers * each])
-        shared, *shards = (_bytes(lane) // SLICE_BYTES + 1 for lane in _lanes(specs, processes + 1))
-        return cls(header, specs, [shared, *(max(n, -(-writers // processes)) for n in shards)])
+        shared, *shards = (-(-_bytes(lane) // SLICE_BYTES) for lane in _lanes(specs, processes + 1))
+        least = -(-writers // processes)
+        return cls(header, specs, [max(shared, 1), *(n and max(n, least) for n in shards)])
 
     @classmethod
     def from_index(cls, index: bytes) -> "Layout":
@@ -230,7 +231,7 @@ def _lanes(specs: Sequence[Spec], count: int) -> list[list[Piece]]:
 
 def _cut(specs: Sequence[Spec], spans: Sequence[Piece], count: int) -> list[list[Piece]]:
     files: list[list[Piece]] = [[] for _ in range(count)]
-    length, done = _bytes(spans) // count + 1, 0
+    length, done = _bytes(spans) // max(count, 1) + 1, 0
     for tensor, start, last in spans:
         size = DTYPES[specs[tensor].dtype].size
         while start < last:

@@ -43,7 +43,7 @@ _ORDER_OF_TENSORS = 2
 
 
 class Parts(NamedTuple):
-    """Those that a sharded replica has its own kinds of."""
+    """Those that a replica has its own kinds of."""
 
     training: Callable[..., Training] = Training
     tasks: Callable[..., Tasks] = Tasks

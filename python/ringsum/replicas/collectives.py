@@ -2,7 +2,6 @@
 
 import functools
 import pickle
-from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
@@ -26,10 +25,10 @@ class ReplicaCollectives(Collectives):
         every = _EveryProcess(ring)
         super().__init__(Calls(cast(Ring, every), every.names))
         self.leads = ring.name == self.leader
-        self.writer = ReplicaWriter(ring.processes, every.is_replaced, failure_timeout)
-        self.writer.note_save = every.note_save
+        self.writer = ReplicaWriter(ring.processes, ring.is_replaced, failure_timeout)
+        self.writer.note_save = ring.note_save
         if self.is_leader:
-            self.writer.lead(every.announce_save)
+            self.writer.lead(ring.announce_save)
 
 
 class _EveryProcess:
@@ -38,22 +37,14 @@ class _EveryProcess:
     lockstep = True
 
     def __init__(self, ring: LockstepRing) -> None:
-        self._ring, self.close = ring, ring.close
+        self._ring, self.close, self.is_replaced = ring, ring.close, ring.is_replaced
+        self.note_save, self.announce_save = ring.note_save, ring.announce_save
         self.name = process_name(ring.name, ring.processes.rank)
         sizes = ring.processes.call("the start of the collectives", self._sizes)
         replicas = ring.members_by_rank
         self.names = tuple(
             process_name(each, rank) for each in replicas for rank in range(sizes[each])
         )
-
-    def is_replaced(self) -> bool | None:
-        return self._ring.real.is_replaced()
-
-    def note_save(self, name: str, seconds: float) -> None:
-        self._ring.real.note_save(name, seconds)
-
-    def announce_save(self, folder: Path | None) -> bool:
-        return self._ring.real.announce_save(folder)
 
     def all_gather(
         self, part: bytes, timeout: float, fold: Fold = None, values: bytes = b""

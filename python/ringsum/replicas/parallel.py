@@ -1,10 +1,8 @@
 """`DataParallel` for a process that is one of a replica's."""
 
-import zlib
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, cast
 
-import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -13,11 +11,9 @@ from torch.optim import Optimizer
 
 from ringsum.core.collectives import Collectives
 from ringsum.core.saving import PathLike, Saved
-from ringsum.core.step import Array
 from ringsum.replicas import fsdp, layout
 from ringsum.replicas.exchange import ReplicaExchange
 from ringsum.replicas.place import Place, group_of
-from ringsum.replicas.shards import block_of
 from ringsum.replicas.writing import ReplicaWriter, whole
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.errors import Unsupported
@@ -153,10 +149,11 @@ class DataParallel(parallel.DataParallel):
         self._reshard()
 
     def digest(self) -> int:
-        """That of the whole model, however it is sharded. Every shard has a part in it."""
+        """That of the whole model, however it is sharded."""
         if not self._layout.sharded:
             return super().digest()
-        return self._processes.call("ringsum_state", _digest, [*map(_sample, self._trained)])
+        self._processes.gather("ringsum_state", None)  # One that came alone would hang.
+        return checkpoint.digest(cast(Any, each).detach().full_tensor() for each in self._trained)
 
     @torch.compiler.disable
     def _after_forward(self, _module: object, _inputs: object, output: object) -> None:
@@ -177,21 +174,3 @@ class DataParallel(parallel.DataParallel):
     def _check_scaler(self, scaler: object) -> None:
         if self._layout.sharded and isinstance(scaler, GradScaler) and scaler.is_enabled():
             raise Unsupported("a sharded replica cannot use a GradScaler; train in bfloat16")
-
-
-def _digest(parts: list[list[tuple[Array, Array]]]) -> int:
-    samples = []
-    for shards in zip(*parts, strict=True):
-        places, values = map(np.concatenate, zip(*shards, strict=True))
-        samples.append(values[np.argsort(places)])
-    return zlib.crc32(np.concatenate(samples).data)
-
-
-def _sample(parameter: Any) -> tuple[Array, Array]:
-    """Of the values that `checkpoint.digest` takes, this shard's: their places, and themselves."""
-    places = np.arange(0, parameter.numel(), 1 + parameter.numel() // checkpoint.VALUES_SAMPLED)
-    indices = np.stack(np.unravel_index(places, parameter.shape))
-    starts, stops = np.array(block_of(parameter)).T[..., None]
-    is_ours = ((starts <= indices) & (indices < stops)).all(0)
-    own = private.local(parameter).detach()[tuple(torch.from_numpy(indices - starts)[:, is_ours])]
-    return places[is_ours], own.float().cpu().numpy()

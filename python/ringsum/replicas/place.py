@@ -94,9 +94,11 @@ def group_of(replica: Any, device: torch.device) -> Any:
     bound, world.bound_device_id = world.bound_device_id, None
     try:
         ranks = [*range(first, first + replica)]
-        return dist.new_group(ranks, timeout, kind, use_local_synchronization=True, device_id=bound)
+        group: Any = dist.new_group(ranks, timeout, kind, use_local_synchronization=True)
     finally:
         world.bound_device_id = bound
+    group.bound_device_id = bound
+    return group
 
 
 def rank() -> int:

@@ -13,6 +13,7 @@ import socket
 import sys
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from multiprocessing import connection, reduction
@@ -31,6 +32,7 @@ from ringsum.torch.errors import Unsupported
 logger = logging.getLogger("ringsum")
 
 _SECONDS_BETWEEN_LOOKS = 0.25
+_SECONDS_BETWEEN_GLANCES = 5e-4
 _SECONDS_TO_FLUSH = 1.0
 _SECONDS_TO_FAIL = 30.0
 T = TypeVar("T")
@@ -57,8 +59,8 @@ class Processes:
         """Beside each link, a socket for `Gradients` to take over."""
         self.at_close = ExitStack()
         pids = self._connect(place)
-        self._calls = self.share(8 * self.size).cast("q")
-        """How many each process has come to."""
+        self._calls, *self._marks = (self.share(8 * self.size).cast("Q") for _ in range(3))
+        """How many each process has come to. Its last even and odd call, with a hash for `meet`."""
         self._has_failed = {rank: threading.Event() for rank in self._links}
         self._has_left = {rank: threading.Event() for rank in self._links}
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
@@ -85,8 +87,7 @@ class Processes:
         that returns or raises. Meanwhile it may `ask` for the methods of their `servant`."""
         if self._is_closed:
             raise Error(f"{self.name} has closed its model, or was interrupted; restart it")
-        self._calls[self.rank] += 1
-        self._is_in_call = True
+        self._arrive(0)
         try:
             result = self._follow(what, own, servant) if self.rank else self._lead(what, work, own)
         except BaseException as error:
@@ -102,6 +103,18 @@ class Processes:
 
     def gather(self, what: str, own: T) -> list[T]:
         return self.call(what, lambda parts: parts, own)
+
+    def meet(self, what: str, own: T) -> list[T]:
+        """As `gather`. If all bring the same plain values, the last to come waits for nothing."""
+        marks, ours = self._arrive(zlib.crc32(repr((what, own)).encode()) | 1)
+        ends, seconds = [*self._has_failed.values(), *self._has_left.values()], 0.0
+        while any(each >> 32 != ours >> 32 for each in marks):
+            is_given_up = self._calls[0] > self._calls[self.rank]  # Only the first hears of all.
+            if is_given_up or self._is_closed or any(each.is_set() for each in ends):
+                break
+            time.sleep(seconds := min(1.1 * seconds + 1e-6, _SECONDS_BETWEEN_GLANCES))
+        self._is_in_call = False
+        return [own] * self.size if min(marks) == max(marks) else self.gather(what, own)
 
     def take(self, what: str, own: T, source: int) -> T:
         """What the process `source` has brought. Each may name another."""
@@ -171,6 +184,13 @@ class Processes:
         self._is_closed = True
         for link in self._links.values():
             link.close()
+
+    def _arrive(self, digest: int) -> tuple[memoryview, int]:
+        """None can be two calls ahead of another, so a mark stays until all have seen it."""
+        self._calls[self.rank] = count = self._calls[self.rank] + 1
+        self._marks[count % 2][self.rank] = mark = count % (1 << 32) << 32 | digest
+        self._is_in_call = True
+        return self._marks[count % 2], mark
 
     def _lead(self, what: str, work: Callable[[list[Any]], T], own: object) -> tuple[Any, Any]:
         calls = {0: (what, own)} | {rank: self._receive(rank) for rank in sorted(self._links)}

@@ -4,7 +4,8 @@ A question is answered as of the last call that they made together, so any proce
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
+from functools import cached_property
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
@@ -49,7 +50,6 @@ class RingView:
             return {key: getattr(self.real, key) for key in self.FIXED}
 
         vars(self).update(self.serve("the start", start))
-        self._owed = Room(processes, 4 * sum(map(math.prod, self.shapes.values())))
 
     def serve(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
         """As `Processes.call`, for work on the ring."""
@@ -67,18 +67,11 @@ class RingView:
 
     call = serve
     request_owed_round = by_the_first("request_owed_round")
+    note_save, is_replaced = by_the_first("note_save"), by_the_first("is_replaced")
     load_state_dict = together("load_state_dict", "loading ringsum_state")
 
     def leave(self, timeout: float = 60.0, **how: float) -> bool:
         return self.serve("leave()", lambda _: self.real.leave(timeout, **how))
-
-    def _put_state(self) -> dict[str, Any]:
-        """On the first process. The owed sum is large, so it goes through shared memory."""
-        state = self.real.state_dict()
-        return state | {"owed": self._owed.put(state["owed"])} if "owed" in state else state
-
-    def _get_state(self, state: Mapping[str, Any]) -> dict[str, Any]:
-        return {**state, "owed": self._owed.get(state["owed"])} if "owed" in state else {**state}
 
 
 class LockstepRing(RingView):
@@ -91,19 +84,27 @@ class LockstepRing(RingView):
     last_outcome: Step | BadInput | None = None
 
     def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
-        """For what moves the ring."""
+        """For what moves the ring. An owed sum is large, so it goes through shared memory."""
 
         def lead(parts: list[Any]) -> tuple[T, dict[str, Any], Step | BadInput | None]:
-            result, outcome = work(parts), self.real.last_outcome
+            result, state, outcome = work(parts), self.real.state_dict(), self.real.last_outcome
             is_new = outcome is not self.last_outcome  # It is known by its identity.
             if is_new and isinstance(outcome, Step):
                 make_portable(outcome.report)
-            return result, self._put_state(), outcome if is_new else None
+            state |= {"owed": room.put(state["owed"])} if "owed" in state else {}
+            return result, state, outcome if is_new else None
 
+        room = self._room
         result, state, outcome = self.serve(what, lead, own)
-        self._state, self.last_outcome = self._get_state(state), outcome or self.last_outcome
+        self._state = state | ({"owed": room.get(state["owed"])} if "owed" in state else {})
+        self.last_outcome = outcome or self.last_outcome
         return result
 
+    @cached_property
+    def _room(self) -> Room:
+        return Room(self.processes, 4 * sum(map(math.prod, self.shapes.values())))
+
+    announce_save = by_the_first("announce_save")
     request_flush = by_the_first("request_flush")
     request_plain_step = by_the_first("request_plain_step")
     make_next_step_plain = together("make_next_step_plain", "a plain step")

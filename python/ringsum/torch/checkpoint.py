@@ -207,7 +207,7 @@ class RingsumState:
 
 
 def digest(weights: Iterable[torch.Tensor]) -> int:
-    """Of a few values of each."""
+    """Of a few values of each. It holds only one weight at a time."""
     flat = (weight.detach().reshape(-1) for weight in weights)
-    samples = [values[:: 1 + len(values) // VALUES_SAMPLED].float() for values in flat]
+    samples = [values[:: 1 + len(values) // VALUES_SAMPLED].float().clone() for values in flat]
     return zlib.crc32(torch.cat(samples).cpu().numpy().data)

@@ -9,7 +9,6 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.distributed.tensor import DTensor, Replicate
 
 from ringsum.torch import private
 
@@ -22,6 +21,8 @@ def _as_if_whole(operator: Any, args: Any, kwargs: Any) -> Any:
     """Runs a random operator on whole tensors, and keeps this process's part of what it gives."""
     if torch.Tag.nondeterministic_seeded not in getattr(operator, "tags", ()):
         return operator(*args, **kwargs)
+    from torch.distributed.tensor import DTensor, Replicate
+
     sharded = [each for each in (*args, *kwargs.values()) if isinstance(each, DTensor)]
     if not sharded:
         return operator(*args, **kwargs)

@@ -139,7 +139,7 @@ class Passes:
         A `step` may end with a size, which need only be that of the other teams' like processes.
         """
         while True:
-            said = [*zip(self.teams.captains, self.processes.gather("a pass", step), strict=True)]
+            said = [*zip(self.teams.captains, self.processes.meet("a pass", step), strict=True)]
             if not (failed := {captain: each[1] for captain, each in said if each[0] == _FAILED}):
                 break
             if step[0] != _RESTING and (self.teams.captain in failed or not self._is_scoring):
@@ -251,7 +251,7 @@ class ShardedTraining(Training):
         """
         while True:
             count = None if own is None else len(own)
-            said = self._processes.gather("the number of batches", (is_repeat, count))
+            said = self._processes.meet("the number of batches", (is_repeat, count))
             repeats = {rank: int(said[rank][0]) for rank in self._teams.seated}
             if is_repeat:
                 return self._filled(own or {}, repeats)
@@ -382,12 +382,12 @@ class ShardedTasks(Tasks):
     def _help(self) -> None:
         """Until no captain has a batch left in this round."""
         with self._modes.evaluating():
-            while any(self._passes.processes.gather("the next score", False)):
+            while any(self._passes.processes.meet("the next score", False)):
                 with suppress(_Abandoned):
                     self._score_together(self._tasks[self._course.agenda[0]].catalogue, None)
 
     def _score_one(self, catalogue: Catalogue, batch: BatchId, read: Read) -> dict[str, Any]:
-        self._passes.processes.gather("the next score", True)
+        self._passes.processes.meet("the next score", True)
         return self._score_together(catalogue, (batch, read))
 
     def _score_together(self, catalogue: Any, own: tuple[BatchId, Read] | None) -> dict[str, Any]:

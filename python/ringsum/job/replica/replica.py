@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import psutil
@@ -120,10 +121,7 @@ class Replica:
         return self.exchange
 
     def _parts(self) -> Parts:
+        state, passes = partial(ShardedState, processes=self.processes), self._passes
         if not self.is_sharded:
-            return Parts()
-        return Parts(
-            lambda *parts: ShardedTraining(self._passes, *parts),
-            lambda *parts: ShardedTasks(self._passes, *parts),
-            lambda objects: ShardedState(objects, self.processes),
-        )
+            return Parts(state=state)
+        return Parts(partial(ShardedTraining, passes), partial(ShardedTasks, passes), state)

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 from ringsum.replicas.ring import RingView, by_the_first, together
 
 
@@ -13,13 +15,21 @@ class JobRing(RingView):
     take_copy = together("take_copy", "a copy")
     set_model_step = by_the_first("set_model_step")
     note_times = by_the_first("note_times")
-    note_save = by_the_first("note_save")
     cancel = by_the_first("cancel")
-    is_replaced = by_the_first("is_replaced")
     __enter__, __exit__ = by_the_first("__enter__"), by_the_first("__exit__")
 
     def state_dict(self) -> dict[str, Any]:
-        return self._get_state(self.call("the ring's state", lambda _: self._put_state()))
+        """The other processes get zeros for the owed sum, which take no memory."""
+
+        def outline(_: object) -> tuple[dict[str, Any], dict[str, Any]]:
+            own.update(self.real.state_dict())
+            shapes = {name: each.shape for name, each in own.get("owed", {}).items()}
+            return {key: each for key, each in own.items() if key != "owed"}, shapes
+
+        own: dict[str, Any] = {}
+        state, shapes = self.call("the ring's state", outline)
+        zeros = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
+        return own or state | ({"owed": zeros} if zeros else {})
 
     def is_in_a_live_ring(self) -> bool:
         """The other processes say yes, since the first looks out for them."""

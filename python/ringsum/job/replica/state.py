@@ -1,18 +1,19 @@
-"""A state with sharded tensors. It is described as a whole one, so any launch can load it."""
+"""The state of one of a replica's processes. It is described whole, so any launch can load it."""
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, cast
 
+import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from ringsum import checkpoints
-from ringsum.checkpoints.blocks import whole
+from ringsum.checkpoints.blocks import Block, whole
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError
+from ringsum.job.owed import OWED
 from ringsum.job.state import State
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.shards import block_of, blocks_of, is_dtensor
@@ -35,27 +36,27 @@ class ShardedState(State):
 
     def __init__(self, objects: Mapping[str, Any], processes: Processes) -> None:
         super().__init__(objects)
-        self.packer, self._likes = _WholePacker, dict[str, Any]()
+        self.packer, self._processes, self._likes = _WholePacker, processes, dict[str, Any]()
         objects = {name: bare(each) for name, each in objects.items()}
         for name, each in objects.items():
-            if type(each) is getattr(torch.optim, "Adafactor", None):
-                raise JobError(
-                    f"{name} is an Adafactor, and a restart could not tell how its factors are "
-                    "sharded. Leave the model whole, or use an optimizer such as AdamW"
-                )
             if isinstance(each, Optimizer):
-                numbered = ((at, p) for at, p in enumerate(parameters_of(each)) if is_dtensor(p))
+                numbered = [(at, p) for at, p in enumerate(parameters_of(each)) if is_dtensor(p)]
                 self._likes |= {f"{name}/state/{at}": p for at, p in numbered}
+                if numbered and type(each) is getattr(torch.optim, "Adafactor", None):
+                    raise JobError(
+                        f"{name} is an Adafactor, and a restart could not tell how its factors are "
+                        "sharded. Leave the model whole, or use an optimizer such as AdamW"
+                    )
             else:
                 (packer := _WholePacker()).encode(state_of(each), name)
                 self._likes |= packer.sharded
         self._optimizers = {k for k, v in objects.items() if isinstance(v, Optimizer)}
         likes = [*self._likes.values()]
         self._held = dict(zip(likes, blocks_of(processes, likes), strict=True))
-        self._check_shards(processes)
+        self._check_shards()
         self.tensors()
 
-    def _check_shards(self, processes: Processes) -> None:
+    def _check_shards(self) -> None:
         """No process is given another's shard at the start, so those of one block must agree."""
         ours = {}
         for path, like in self._likes.items():
@@ -64,7 +65,7 @@ class ShardedState(State):
                 raise JobError(f"a shard of {path} is not one block of it. Split that tensor up")
             if own.numel() and len({*held}) < len(held):
                 ours[path, block_of(like)] = checksum(own).item()
-        for theirs in processes.gather("the shards that several hold", ours):
+        for theirs in self._processes.gather("the shards that several hold", ours):
             if odd := [key[0] for key, each in theirs.items() if ours.get(key, each) != each]:
                 raise JobError(
                     f"two processes hold the same part of {odd[0]}, with different values. Call "
@@ -81,16 +82,16 @@ class ShardedState(State):
                 "Job, and use an optimizer whose tensors are scalars or shaped and sharded as "
                 "their parameter is, such as AdamW"
             )
-        if like is None:
-            return own
-        is_exposed, buffer = isinstance(tensor, nn.Parameter), self._shard(like, own.buffer)
-        kind: dict[str, Any] = {"is_weight": is_exposed or is_moment, "is_exposed": is_exposed}
-        return replace(own, shape=tuple(like.shape), buffer=buffer, **kind)
+        if like is not None:
+            is_exposed = isinstance(tensor, nn.Parameter)
+            own = replace(own, is_weight=is_exposed or is_moment, is_exposed=is_exposed)
+        shape = own.shape if like is None else tuple(like.shape)
+        return replace(own, shape=shape, buffer=self._held_of(path, shape, own.buffer))
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         incoming = _WholeUnpacking(header, self.rooms(header), self.device, self._like)
         self._incoming = incoming
-        return [*map(self._shard, incoming.likes.values(), incoming.buffers)]
+        return [*map(self._held_of, incoming.shapes, incoming.shapes.values(), incoming.buffers)]
 
     def cut(self, name: str, saved: Any) -> Any:
         """An optimizer's may have names in place of numbers, as `get_state_dict` gives it."""
@@ -113,13 +114,22 @@ class ShardedState(State):
         like = self._likes.get(path)
         return None if like is None or [*like.shape] != [*shape] else like
 
-    def _shard(self, like: Any, own: Buffer) -> Buffer:
-        """Of several processes that hold one block, the first saves it."""
-        if like is None or {*(held := self._held[like])} == {whole(like.shape)}:
+    def _held_of(self, path: str, shape: Sequence[int], own: Buffer) -> Buffer:
+        """Of several processes that hold one block, the first saves it.
+
+        It alone holds the owed sum, whose memory the others never touch.
+        """
+        nothing, rank = whole([0] * len(shape)), self._processes.rank
+        held: Sequence[Block] = [whole(shape)]
+        if path.startswith(f"{OWED}/"):
+            held = [*held, *[nothing] * (self._processes.size - 1)]
+            own = np.empty(0, np.uint8) if rank else own
+        elif (like := self._like(path, shape)) is not None:
+            held = self._held[like]
+        if len({*held}) == 1:
             return own
-        nothing = whole([0] * like.ndim)
-        saved = [nothing if each in held[:rank] else each for rank, each in enumerate(held)]
-        return checkpoints.Shard(own, held[torch.distributed.get_rank()], saved)
+        saved = [nothing if each in held[:at] else each for at, each in enumerate(held)]
+        return checkpoints.Shard(own, held[rank], saved)
 
 
 def _layout(tensor: Any) -> object:
@@ -128,7 +138,7 @@ def _layout(tensor: Any) -> object:
 
 def _as_like(own: Tensor, like: Any) -> Tensor:
     form = {"shape": like.shape, "stride": like.stride()}
-    return DTensor.from_local(own, like.device_mesh, like.placements, **form)
+    return cast(Tensor, type(like).from_local(own, like.device_mesh, like.placements, **form))
 
 
 class _WholePacker(Packer):
@@ -148,13 +158,13 @@ class _WholePacker(Packer):
 class _WholeUnpacking(Unpacking):
     def __init__(self, header: bytes, ours: object, device: Any, like: _Like) -> None:
         self._like = like
-        self.likes: dict[str, Tensor | None] = {}
-        """For each buffer."""
+        self.shapes: dict[str, list[int]] = {}
+        """The whole one for each buffer, by path."""
         super().__init__(header, ours, device)
 
     def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
-        self.likes[path] = like = self._like(path, rest[0])
-        if like is None:
+        self.shapes[path] = rest[0]
+        if (like := self._like(path, rest[0])) is None:
             return super()._decode_tensor(path, kind, content, *rest)
         shape = [*private.local(like).shape]
         return _as_like(super()._decode_tensor(path, kind, content, shape, rest[1]), like)

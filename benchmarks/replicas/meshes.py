@@ -1,8 +1,8 @@
 """What a `Job`'s replica spends on its shards in a step: python -m benchmarks.replicas.meshes
 
-It gathers their gradients in shared memory, scatters the averages, and meets before each collective.
-The floor of the first two is a plain copy of as many bytes, by all the processes at once. The model
-has a transformer's shapes. Times are the slowest process's median, and memory is the whole replica's.
+It gathers their gradients in shared memory, scatters the averages, and meets before each
+collective. The floor of the first two is a plain copy of as many bytes, by all processes at once.
+Times are the slowest process's median. Memory is the replica's, without weights and gradients.
 """
 
 import json
@@ -100,6 +100,7 @@ def run(dp: int, tp: int, *sizes: int) -> list[dict[str, float]]:
         print(name, line, file=sys.stderr) if is_error else found.append(json.loads(line))
 
     env = {"OMP_NUM_THREADS": "1", "PYTHONWARNINGS": "ignore", "PYTHONUNBUFFERED": ""}
+    env["MALLOC_MMAP_THRESHOLD_"] = str(1 << 17)  # Or freed memory would count.
     with tempfile.TemporaryDirectory() as folder:
         command = [sys.executable, "-m", __spec__.name, json.dumps([dp, tp, *sizes, folder])]
         with Fleet(command, REPLICAS, processes=dp * tp, env=env, output=hear) as fleet:
@@ -109,7 +110,9 @@ def run(dp: int, tp: int, *sizes: int) -> list[dict[str, float]]:
 
 
 def main(meshes: str = "8x1,4x2,1x8", width: int = 1024, layers: int = 8, steps: int = 6) -> None:
-    print("| dp x tp | values | gather ms | scatter ms | floor ms | meetings | us each | bytes a value |")
+    print(
+        "| dp x tp | values | gather ms | scatter ms | floor ms | meetings | us each | bytes a value |"
+    )
     for mesh in meshes.split(","):
         found = run(*map(int, mesh.split("x")), width, layers, steps)
         most = {key: max(each[key] for each in found) for key in found[0]}

@@ -88,6 +88,12 @@ def test_two_rounds_of_a_stream_equal_plain_pytorch(replicas):
     check_scores(crew)
 
 
+def test_teams_work_until_a_deadline(replicas):
+    script = variant(Transformer, micro_batches=1, way={"step_seconds": 0.2})
+    check_each_item_once(crew := replicas(script, "dp=2 tp=2", 1, 4).ends(), 1, ITEMS)
+    check_against_plain_pytorch(crew)
+
+
 class Spoilt(Transformer):
     """Each bad batch fails on one process of its team alone, and one fails in a score too."""
 

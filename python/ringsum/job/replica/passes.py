@@ -230,6 +230,7 @@ class ShardedTraining(Training):
             raise
         if (batches := self._agree(own or {})) is None:
             raise _Abandoned
+        note.ended = note.ended if self._teams.is_captain else None  # It has no seat to draw for.
         return batches or own
 
     def _repeat(self, batch: BatchId, read: Read) -> None:

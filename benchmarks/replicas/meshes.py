@@ -110,9 +110,7 @@ def run(dp: int, tp: int, *sizes: int) -> list[dict[str, float]]:
 
 
 def main(meshes: str = "8x1,4x2,1x8", width: int = 1024, layers: int = 8, steps: int = 6) -> None:
-    print(
-        "| dp x tp | values | gather ms | scatter ms | floor ms | meetings | us each | bytes a value |"
-    )
+    print("| mesh | values | gather ms | scatter ms | floor ms | meetings | us each | B a value |")
     for mesh in meshes.split(","):
         found = run(*map(int, mesh.split("x")), width, layers, steps)
         most = {key: max(each[key] for each in found) for key in found[0]}

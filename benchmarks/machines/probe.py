@@ -8,7 +8,7 @@ import threading
 import time
 from collections import deque
 from contextlib import ExitStack
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -104,7 +104,9 @@ class Probe:
 
     def _sample(self) -> None:
         card = Path("/sys/class/net", self._card, "statistics")
-        while True:
+        for slot in count():
+            if slot % 128 == 127:
+                self.say()  # The machine is up, though it may wait outside the ring.
             sent, got = (int((card / f"{way}_bytes").read_bytes()) for way in ("tx", "rx"))
             self._samples.append(_Sample(time.monotonic(), time.process_time(), sent, got))
             time.sleep(SLOT_SECONDS)

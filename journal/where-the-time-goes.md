@@ -67,3 +67,68 @@ What else the run showed:
 
 Two wrong starts, on four machines: the benchmark's gradients were views of a pool, which ringsum must copy. That cost 8 core-seconds a step, and at the first save the kernel killed the workers for memory.
 366eaa30 was not run at 256, to save machine time. On four full-size workers it took 3.6 to 3.9 core-seconds a step for 4.5 to 5.1, and sent 392 MB for 432. The steps' times cannot be compared, since theft differed eightfold.
+
+## The same job at the reference's ratio
+
+The tunnels hide what a fast network would show. So 250 machines of two cores also ran a fiftieth of the values, on links capped at a fiftieth of 10 Gbit/s. Each row is the median of ten steps, in one run.
+The limit is 1.5 s, since bare TCP needed 0.54 s on half of the machines, and 0.81 to 0.97 on the last, which the backward pass can hide.
+
+| seconds: half, 90%, last | the gradient is handed in | the result is held | a step | core-seconds | of those, the codec | MB sent |
+|---|---|---|--:|--:|--:|--:|
+| 3eaf17be | 1.53, 1.56, 1.89 | 2.07, 2.10, 2.13 | **2.15** | 0.39 | 0.18 | 12.0 |
+| 366eaa30 | 1.53, 1.55, 1.77 | 2.01, 2.03, 2.06 | **2.09** | 0.34 | 0.13 | 11.8 |
+
+Until 90% held the result, 3eaf17be computed for 75% of the time, sent after its passes for 8%, and waited for later gradients for 11%, for chunks for 6% and for the commit for 1%.
+So over half of what is exposed is the last gradient's lateness. Its worker differed in each step, and in seven of ten it was among the fifth that lost most to theft.
+
+## A real day of 1,000 workers
+
+It ran once, at 3eaf17be, by `benchmarks.machines.preempt` and `timed --day`. Each of 250 machines had two cores, a link of 200 Mbit/s and four hosts, each with its own agent.
+A worker had 6e6 values under a real AdamW, and four batches of speech a step, out of 4e6 utterances. Two halls shared 200 Mbit/s, with a round trip of 10 ms. One etcd and S3 had a machine each, and the job saved every minute.
+For 400 s, a host was preempted every 10 s, and seven in ten had 30 s of warning. A third were warned at 120 s, and a third went silent at 260 s. Each came back with an empty disk. At the end all were warned.
+
+**No answer was wrong, nothing hung, and the ring came back to 994 workers. But goodput was 19%, and the machines were starved.** A tunnel took 0.6 of a machine's two cores, and the hypervisor up to 1.3. So read the faults' costs in steps, more than in seconds.
+
+| | half | 90% | last | the limit, and how it was counted |
+|---|--:|--:|--:|---|
+| **A step before any fault** (median of steps 4 to 8) | | | **4.55 s** | **1.5 s of compute, so 3.0 times the limit.** The link needs 0.15 s for its 3.7 MB, and the line 0.1 |
+| *Seconds after the last commit, until* | | | | |
+| the next batch has begun | 0.17 | 0.48 | 1.26 | the update, which took 0.1 |
+| the gradient is handed in | 1.71 | 2.13 | 3.39 | 1.5 |
+| the last chunk is encoded | 3.77 | 3.95 | 4.12 | |
+| the result is held | 4.19 | 4.42 | 4.52 | |
+| the commit is heard | 4.55 | 4.57 | 4.78 | |
+| *Seconds after the command, until* | | | | |
+| the model is built | 10.1 | 13.5 | 19.5 | the script's own |
+| the first step is applied | 48.0 | 48.3 | 49.9 | 21, the last model and one step |
+| *Single requests, in the whole day* | *typical* | *slowest 1%* | *worst* | |
+| a step (of 59) | 5.9 | 14.3 | 16.1 | |
+| a slice's upload | 0.03 | 0.30 | 1.8 | |
+| a save, until it is confirmed (of six) | 35 | | 37 | one step |
+| a warned worker's stepping out (of 11 lone ones) | 26 | | 29 | the step under way |
+| a join, from its model to its first batch (of 579) | 28 | 73 | 84 | 3 s for the state, or 12 if four share the link, and a step |
+| *Share of the machines' time before any fault, until 90% held the result* | | | | |
+| computing: the passes | 32.9% | | | |
+| computing: update, data and bookkeeping | 5.0% | | | |
+| computing: the sum | 5.4% | | | |
+| sending, after the passes | 0.9% | | | |
+| on disk | 0.0% | | | |
+| waiting for later gradients | 38.2% | | | |
+| waiting for others' chunks | 14.7% | | | |
+| waiting for the commit | 2.8% | | | |
+
+**Why the last were last: slower machines.** In the steps that we looked at, the ten last workers' machines had 1.5 to 1.9 of their two cores busy or stolen, where the usual one had 1.1. They began late, and were slow in their passes.
+The ring waits for a worker that is slow but moving. So the last 1% of the gradients held each step for 0.4 to 3.3 s.
+
+The hard cases that it found:
+
+| case | measured |
+|---|---|
+| **A warning is mostly spent before the hand-over begins.** | From SIGTERM to stepping out took three to five steps. Of over 340 warned workers, one ended its hand-over within its 30 s. The others' residuals were written off, in whole or part, and aloud. |
+| **A save needs four to six steps,** though its bytes take 0.03 s. | Each stage waits for a round's notes. When all were warned, the save under way had to end first. The pause's plain save was confirmed after 18 s, and its exact one was not within the 30 s. |
+| **Agents leave spares idle.** | With a preemption every 10 s, nearly every roll call waits its whole 30 s for some dead host. The warned third was out of the ring at 142 s and killed at 152 s. Their replacements were up at 167 s, and had seats at 231 s. The agents had not been given `--grace`, so they did not know of the 30 s. |
+| **A healthy worker was evicted** when 330 left at once. | It was the ring's first member. That step took 13 s. Whether its role or its machine was the cause is not known. |
+| A third goes silent. | One view change removed all 290 after 8 s, and that step took 16 s. 117 of them were blamed on a broken path, and not on silence. 85 joiners had to start their copies again. |
+| Idle connections are not silent. | Each sends four heartbeats a second. With their acknowledgements, those were about half of one machine's 2,300 packets a second, which is what the tunnels' time went to. |
+
+One start was lost, since a port of the S3 server was taken. The job then ended at once, and named the cause.

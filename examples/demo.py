@@ -138,7 +138,7 @@ def direct(folder):
                 steps_since_its_return += 1
                 if steps_since_its_return == 10:
                     console.print("[red]SIGTERM to all: the job saves and pauses")
-                    fleet.ask_to_stop(GRACE_SECONDS)
+                    fleet.crew.ask_to_stop(GRACE_SECONDS)
 
     paused_at, owed = max(audience.steps), owed_in(folder)
     counted = sum(len(said["batches"]) for said in audience.steps.values())

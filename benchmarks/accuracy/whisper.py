@@ -101,7 +101,9 @@ def train(folder: Path, epochs: int) -> None:
         course.hear(worker, line)
         if (step := max(course.losses, default=0)) in faults:
             faults.remove(step)
-            fleet.workers["w2"].ask_to_stop() if step == DRAIN_AT else fleet.ask_to_stop(math.inf)
+            fleet.workers["w2"].ask_to_stop() if step == DRAIN_AT else fleet.crew.ask_to_stop(
+                math.inf
+            )
 
     for words, expected in ([f"--kill-at={KILL_AT}"], LOST), ([], 0):
         with Fleet(command + words, WORKERS, env=env, output=hear) as fleet:

@@ -12,7 +12,7 @@ from importlib import metadata
 from pathlib import Path
 
 import pytest
-from ringsum.lab import Fleet, StoreKind, Topology
+from ringsum.lab import Fleet, LabError, StoreKind, Topology
 from ringsum.launch.process import kill_together
 from support import needs_root, until
 
@@ -148,7 +148,7 @@ def test_the_command_tells_its_version():
     assert printed == f"ringsum {metadata.version('ringsum')}\n"
 
 
-@pytest.mark.parametrize("store", ["coordinator", "etcd"])
+@pytest.mark.parametrize("store", StoreKind)
 def test_workers_need_no_settings_and_two_launches_give_the_same_bits(store):
     program = """
 import hashlib, numpy, ringsum
@@ -156,9 +156,12 @@ with ringsum.join({"x": (5000,)}) as ring:
     step = ring.allreduce({"x": numpy.arange(5000, dtype=numpy.float32)})
     print(len(step.members), hashlib.sha256(step.sums["x"]).hexdigest())
 """
-    script = f"exec {sys.executable} -c '{program}'"
-    printed = "".join(run(script, "-n", "3", f"--store={store}").stdout for _ in range(2))
-    answers = [line.split()[1:] for line in printed.splitlines()]
+    answers = []
+    for _ in range(2):
+        command, hear = [sys.executable, "-c", program], lambda _, x, __: answers.append(x.split())
+        with Fleet(command, 3, store=store, output=hear) as fleet:
+            fleet.start()
+            assert fleet.wait() == 0
     assert answers == [["3", answers[0][1]]] * 6
 
 
@@ -173,9 +176,16 @@ def test_an_etcd_member_that_dies_at_the_start_is_named_with_its_own_last_words(
     """)
     etcd.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    with Fleet(["true"], 1, store=StoreKind.ETCD) as fleet:
+        with pytest.raises(LabError, match=r"etcd1 ended with code 2\n\[etcd1\] panic"):
+            fleet.start()
+        assert not fleet.workers["w0"].starts
+
+
+def test_a_local_job_on_etcd_is_refused_with_the_way_to_run_one():
     done = run("echo ran", "-n", "1", "--store=etcd")
     assert done.returncode != 0 and done.stdout == ""
-    assert "etcd1 ended with code 2\n[etcd1] panic" in done.stderr
+    assert "RINGSUM_COORDINATOR" in done.stderr
 
 
 def test_a_killed_coordinator_comes_back_at_its_address():

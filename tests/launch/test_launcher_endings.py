@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from ringsum import _core
 from support import until
 
 FAILS_ONCE = "[ -e failed ] || { touch failed; exit 3; }"
@@ -41,15 +42,15 @@ def test_a_preempted_job_has_time_to_save_and_is_not_restarted(tmp_path):
 
 SIGNALLED_AS_IT_STARTS = """
 import os, signal, time, ringsum.tools.cli
-from ringsum.lab import Fleet
+from ringsum.launch.crew import Crew
 
-def start(fleet, start=Fleet.start):
-    start(fleet)
+def start(crew, start=Crew.start):
+    start(crew)
     while not os.path.exists("ready"):
         time.sleep(0.01)
     signal.raise_signal(signal.SIGTERM)
 
-Fleet.start = start
+Crew.start = start
 ringsum.tools.cli.main()
 """
 
@@ -98,18 +99,6 @@ def test_a_signal_to_every_process_ends_the_job_and_leaves_nothing(tmp_path):
     assert not Path((tmp_path / "state").read_text().strip()).parent.exists()
 
 
-def test_a_launcher_removes_the_seal_of_its_coordinator(tmp_path):
-    with launch(tmp_path, "touch started; exec sleep 600", "-n1") as launcher:
-        wait_for(tmp_path / "started", launcher)
-        children = psutil.Process(launcher.pid).children()
-        seals = [
-            file.path for each in children for file in each.open_files() if "-seal-" in file.path
-        ]
-        launcher.terminate()
-        launcher.wait(60)
-    assert seals and not any(map(os.path.exists, seals))
-
-
 def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
     def ignore() -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
@@ -139,23 +128,17 @@ def test_a_log_that_nobody_reads_does_not_stop_restarts(tmp_path):
         assert launcher.wait(60) == 0
 
 
-def test_a_coordinator_that_dies_is_started_again(tmp_path):
-    def coordinators() -> list[psutil.Process]:
-        children = psutil.Process(launcher.pid).children()
-        return [child for child in children if "coordinator" in words_of(child)]
-
-    with launch(tmp_path, "touch ready; exec sleep 60", "-n1") as launcher:
-        wait_for(tmp_path / "ready", launcher)
-        (first,) = coordinators()
-        first.kill()
-        until(lambda: set(coordinators()) - {first})
-
-
-def words_of(process: psutil.Process) -> list[str]:
-    try:
-        return process.cmdline()
-    except psutil.Error:
-        return []
+def test_the_store_answers_though_every_process_of_the_launchers_has_been_killed(tmp_path):
+    script = "echo $RINGSUM_COORDINATOR $RINGSUM_SECRET > draft; mv draft store; exec sleep 60"
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        wait_for(found := tmp_path / "store", launcher)
+        first = found.read_text()
+        found.unlink()
+        for child in psutil.Process(launcher.pid).children():
+            child.kill()
+        wait_for(found, launcher)
+        assert found.read_text() == first
+        assert _core.Store(*first.split()).read("unused")[1] is None
 
 
 @pytest.mark.parametrize(

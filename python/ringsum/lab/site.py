@@ -1,13 +1,14 @@
 """Where a job's processes live: on loopback, or each on a host of the lab's network."""
 
 import os
-import socket
 import sys
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from functools import partial
 
 from ringsum.lab.network import HOST_DEVICE, Network
 from ringsum.launch.process import Output, Process
+from ringsum.launch.replica import reserve_a_port
 from ringsum.launch.supervisor import Supervisor
 
 
@@ -28,17 +29,9 @@ class Site:
         return self.network.hosts[name].address if self.network else "127.0.0.1"
 
     def reserve_port(self, name: str) -> int:
-        """A port for `name` to listen on, which stays free while that process is down.
-
-        A socket that is bound but not listening refuses connections and keeps the kernel from
-        giving the port away, yet lets a server with SO_REUSEADDR take it.
-        """
-        with ExitStack() as stack:
-            if self.network:
-                stack.enter_context(self.network.hosts[name].namespace.entered())
-            holder = self._reservations.enter_context(socket.socket())
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind((self.address(name), 0))
+        """A port for `name` to listen on, which stays free while that process is down."""
+        with self._on_the_host_of(name):
+            holder = self._reservations.enter_context(reserve_a_port(self.address(name)))
         return int(holder.getsockname()[1])
 
     def process(
@@ -46,10 +39,12 @@ class Site:
     ) -> Process:
         """A process for the host of that name, with `env` on top of ours. It is not started."""
         process = Process(self.supervisor, name, command, {**os.environ, **env}, output)
-        if self.network:
-            process.on_its_host = self.network.hosts[name].namespace.entered
+        process.on_its_host = partial(self._on_the_host_of, name)
         return process
 
     def close(self) -> None:
         self.supervisor.close()
         self._reservations.close()
+
+    def _on_the_host_of(self, name: str) -> AbstractContextManager[None]:
+        return self.network.hosts[name].namespace.entered() if self.network else nullcontext()

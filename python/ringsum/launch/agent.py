@@ -6,6 +6,7 @@ import shutil
 import time
 from collections.abc import Sequence
 from contextlib import closing
+from functools import partial
 
 from ringsum.core.errors import LOST, Error
 from ringsum.core.launchers import launch_id
@@ -18,7 +19,7 @@ from ringsum.launch.delegate import Delegate
 from ringsum.launch.health import HealthCheck
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.meeting import MeetingPlace
-from ringsum.launch.process import Output, Process, kill_together
+from ringsum.launch.process import Output, Process, kill_together, say
 from ringsum.launch.reasons import Cause, Fate, Health
 from ringsum.launch.roster import (
     CLOSING,
@@ -68,7 +69,7 @@ class Agent:
             raise Error(f"cannot start `{command[0]}`: there is no such program on {host}")
         self._command, self._layout, self._terms = layout.command(command), layout, terms
         self._board, self._name, self._grace = board, new_agent(host), grace
-        self._supervisor, self._output = supervisor, output
+        self._supervisor, self._output, self._say = supervisor, output, partial(say, output)
         self._meeting, self._indices = MeetingPlace(board), range(layout.workers)
         self._seat = Seat()
         self._crew: Crew | None = None
@@ -262,7 +263,7 @@ class Agent:
             warm.take(workers)
         elif warm:
             warm.stop()
-        crew = Crew(workers, self._supervisor.directory, self._say)
+        crew = Crew(workers, self._supervisor.directory, self._output)
         crew.is_all_of_the_job, crew.forgives_after = False, rules.FORGIVES_AFTER_SECONDS
         crew.grace, crew.knows_the_past = self._grace, roster.opened is not None
         crew.progress.opened, crew.after = roster.opened or 0, self._terms.after
@@ -380,6 +381,3 @@ class Agent:
             missing = self._terms.names.difference(here)
             who = f"missing: {some_of(missing)}" if missing else f"here: {some_of(here)}"
             self._say(f"job {self._board.job} has {len(here)} of {self._terms.hosts} hosts; {who}")
-
-    def _say(self, line: str) -> None:
-        self._output("ringsum", line, True)

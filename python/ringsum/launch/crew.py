@@ -1,9 +1,13 @@
-"""One host's workers through one generation: who is restarted alone, and how they end."""
+"""The one driver of a host's workers: who is restarted, and how they end.
+
+If they are all of the job, it also restarts them together. Otherwise the agents agree on that.
+"""
 
 import math
 import signal
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
@@ -21,7 +25,7 @@ from ringsum.core.reporting import (
     STUCK,
 )
 from ringsum.launch.janitor import kill_strays
-from ringsum.launch.process import Process, kill_together
+from ringsum.launch.process import Output, Process, kill_together, say
 from ringsum.launch.progress import HAS_PAUSED, Progress
 from ringsum.launch.reasons import After, Fate, is_past_a_job
 
@@ -41,9 +45,7 @@ _OUTLASTS_A_JOB_SECONDS = 60.0
 class Crew:
     """Its owner calls `tend` until it `is_done`. Workers report by files in `reports`."""
 
-    def __init__(
-        self, workers: Sequence[Process], reports: Path, say: Callable[[str], None]
-    ) -> None:
+    def __init__(self, workers: Sequence[Process], reports: Path, output: Output) -> None:
         self.workers = workers
         self.progress = Progress(workers, reports)
         self.knows_the_past = False
@@ -51,7 +53,7 @@ class Crew:
         self.grace = math.inf
         """How long a worker that is behind may go on, once a script has run to its end."""
         self.restarts = 0
-        """How often a worker may be started again alone."""
+        """How often a worker may be started again alone, and how often all together."""
         self.forgives_after = math.inf
         """A run of so many seconds starts its worker's count afresh."""
         self.after = After.LEADER
@@ -66,7 +68,7 @@ class Crew:
         self.has_quit_on_a_warning = False
         self.is_lost = False
         """These workers cannot go on, and all the job's must start again."""
-        self._reports, self._say = reports, say
+        self._reports, self.say = reports, partial(say, output)
         self._waiting: list[Process] = []
         self._failures: dict[Process, int] = {}
         """The exit code of each worker's last run that failed by itself."""
@@ -83,7 +85,7 @@ class Crew:
         self._paused_at = self._result_at = self._left_behind_at = math.inf
         self._forgiven = dict.fromkeys(workers, 0)
         self._deadline: float | None = None
-        self._last_words = math.inf
+        self._last_words, self._generation = math.inf, 0
 
     @property
     def is_done(self) -> bool:
@@ -242,16 +244,27 @@ class Crew:
             self._kill_those_left_behind()
         if self._waiting and time.monotonic() > (self._deadline or self._last_words):
             if self.is_stopping:
-                self._say("the grace is over, so the workers are killed")
+                self.say("the grace is over, so the workers are killed")
             kill_together(self._waiting)
             if self.is_lost:
                 self._blame_a_script_that_was_killed()
                 self._waiting.clear()
+        if self.is_lost and self.is_done and self.is_all_of_the_job:
+            self._start_all_again()
 
     def announce_loss(self, consequence: str) -> None:
         """Names the worker that caused it, if that was one of these."""
         if cause := self._cause():
-            self._say(f"{fate(cause.name, cause.returncode or 0)}; {consequence}")
+            self.say(f"{fate(cause.name, cause.returncode or 0)}; {consequence}")
+
+    def _start_all_again(self) -> None:
+        if self.code == BROKEN or self._generation >= self.restarts or self.is_stopping:
+            return self.announce_loss("the job is over")
+        self._generation += 1
+        self.announce_loss(f"restart {self._generation} of {self.restarts}, of all workers")
+        for worker in self.workers:
+            worker.env["RINGSUM_GENERATION"] = str(self._generation)
+        self.start()
 
     def _heeds_a_warning(self, failed: Process) -> bool:
         """Not if the warning never came to it, and the others can go on."""
@@ -275,7 +288,7 @@ class Crew:
         else:
             return
         if laggards := [it for it in self._waiting if it.running and it not in spared]:
-            self._say(f"the job {why}, so it ends {some_of(it.name for it in laggards)}")
+            self.say(f"the job {why}, so it ends {some_of(it.name for it in laggards)}")
             self.dismiss(0, laggards)
 
     def _kill_those_left_behind(self) -> None:
@@ -286,7 +299,7 @@ class Crew:
         is_due = behind and (do_wait or self.is_told_of_a_rendezvous)
         self._left_behind_at = min(self._left_behind_at, now) if is_due else math.inf
         if now - self._left_behind_at > _OUTLASTS_A_JOB_SECONDS:
-            self._say(f"the script's next job waits for {some_of(it.name for it in behind)}")
+            self.say(f"the script's next job waits for {some_of(it.name for it in behind)}")
             kill_together(behind)
 
     def _has_a_result(self) -> bool:
@@ -310,7 +323,7 @@ class Crew:
         """The others' code only says that they followed it."""
         for worker in self._reporting(FAILED):
             if worker in self._waiting and self.code == LOST:
-                self._say(f"the script of {worker.name} had failed, and was slow to end")
+                self.say(f"the script of {worker.name} had failed, and was slow to end")
                 self.code = 1
 
     def _cause(self) -> Process | None:
@@ -328,7 +341,7 @@ class Crew:
         elif self._is_over_for(worker):
             self._retire(worker, code, "the job is over")
         else:
-            self._say(f"{fate(worker.name, code)}; restart {count} of {self.restarts}")
+            self.say(f"{fate(worker.name, code)}; restart {count} of {self.restarts}")
             self._start(worker)
 
     def _retire(self, worker: Process, code: int, consequence: str) -> None:
@@ -337,7 +350,7 @@ class Crew:
         if code and not (self.is_stopping or self.is_paused):
             self._at_fault[worker] = _as_a_shell_gives(code)
         if code:
-            self._say(f"{fate(worker.name, code)}; {consequence}")
+            self.say(f"{fate(worker.name, code)}; {consequence}")
             self.code = self.code or _as_a_shell_gives(code)
 
     def _is_over_for(self, failed: Process) -> bool:

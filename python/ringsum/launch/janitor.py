@@ -1,7 +1,7 @@
 """Cleans up after a launcher that was killed outright. Runs as a process of its own.
 
-The launcher writes "+PID" when it starts a process group and "-PID" when that has ended. Once the
-pipe closes, for whatever reason, the groups that remain are killed and the directory is removed.
+The kernel kills its workers' process groups, by their lifelines. Once the launcher's pipe closes,
+for whatever reason, this kills the scripts that have left those groups, and removes the directory.
 """
 
 import os
@@ -30,15 +30,7 @@ def main(directory: str) -> None:
     # Slurm and systemd signal every process of a job, and kill the launcher some time later.
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
-    groups = set()
-    for line in sys.stdin:
-        if line.startswith("+"):
-            groups.add(int(line[1:]))
-        else:
-            groups.discard(int(line[1:]))
-    for group in groups:
-        with suppress(ProcessLookupError):
-            os.killpg(group, signal.SIGKILL)
+    sys.stdin.read()
     kill_strays(Path(directory))
     # A process that is dying may still add a file.
     for _ in range(3):

@@ -11,6 +11,7 @@ from ringsum import _core
 from ringsum.core.addresses import socket_address
 from ringsum.core.errors import SettingError
 from ringsum.launch.board import Board
+from ringsum.launch.replica import reserve_a_port
 
 
 class MeetingPlace:
@@ -45,16 +46,16 @@ class MeetingPlace:
         if ip_address(ip).is_loopback and not ip_address(self._ip).is_loopback:
             # That host runs the store too, and Debian leads a machine's own name to loopback.
             ip = urlsplit(self._board.url.split(",")[0]).hostname or ip
-        env = {"MASTER_ADDR": ip, "MASTER_PORT": port}
-        # Gloo would otherwise listen wherever this machine's name leads.
         for card, addresses in psutil.net_if_addrs().items():
             if any(each.address == self._ip for each in addresses):
-                env["GLOO_SOCKET_IFNAME"] = os.environ.get("GLOO_SOCKET_IFNAME", card)
-        return env
+                return meeting_at(ip, port, os.environ.get("GLOO_SOCKET_IFNAME", card))
+        return meeting_at(ip, port)
 
     def _reserve_a_port(self) -> None:
-        """A socket that is bound, and does not listen, keeps it for a server with SO_REUSEADDR."""
-        holder = socket.socket(socket.AF_INET6 if ":" in self._ip else socket.AF_INET)
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind(("", 0))
-        self._ports = [*self._ports[-1:], holder]
+        self._ports = [*self._ports[-1:], reserve_a_port("::" if ":" in self._ip else "")]
+
+
+def meeting_at(ip: str, port: str | int, card: str = "") -> dict[str, str]:
+    """As torchrun sets them. Without a card, Gloo listens wherever this machine's name leads."""
+    gloo = {"GLOO_SOCKET_IFNAME": card} if card else {}
+    return {"MASTER_ADDR": ip, "MASTER_PORT": str(port), **gloo}

@@ -132,6 +132,11 @@ class Process:
         return self.returncode
 
 
+def say(output: Output, line: str) -> None:
+    """A line of the launcher's own."""
+    output("ringsum", line, True)
+
+
 def kill_together(processes: Sequence[Process]) -> float:
     """Returns once all are gone, with the seconds from the first signal to the last.
 

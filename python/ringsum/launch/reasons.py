@@ -9,8 +9,6 @@ from enum import Enum
 from ringsum.core.errors import LOST
 from ringsum.core.names import some_of
 
-IF_ONLY_RANK_0 = "If only rank 0 has work after the Job, say so with --after leader"
-
 
 class Fate(str, Enum):
     """What has become of a host's workers. Their crew states it."""
@@ -70,6 +68,17 @@ def exit_code(result: Result, failure: int) -> int:
 
 def succeeds_without(workers: Iterable[str]) -> str:
     return f"the Job has ended without {some_of(workers)}, where the script did not run to its end"
+
+
+def unfinished(names: Iterable[str]) -> str:
+    return f"Job has ended and is saved, but the script of {some_of(names)} did not run to its end"
+
+
+def run_again(*, has_rank_0: bool, is_named: bool = False) -> str:
+    advice = "To finish it, run the command again" + " with a new --launch" * is_named
+    return (
+        advice + ". If only rank 0 has work after the Job, say so with --after leader" * has_rank_0
+    )
 
 
 def is_past_a_job(stage: int) -> bool:

@@ -26,10 +26,7 @@ _writing = {1: threading.Lock(), 2: threading.Lock()}
 
 
 def main(processes: int, command: list[str]) -> int:
-    with socket.socket() as reserved:
-        # Held until the end, so that no other replica on this host is given it.
-        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("", 0))
+    with reserve_a_port("") as reserved:  # To the end, so that no other replica is given it.
         env = dict(os.environ)
         if env.get("RINGSUM_REPLICA"):
             env |= dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE"], str(processes))
@@ -70,6 +67,14 @@ def main(processes: int, command: list[str]) -> int:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.raise_signal(-min(codes))
     return min(codes, key=lambda code: (code != _BROKEN, code == _LOST), default=0)
+
+
+def reserve_a_port(ip: str) -> socket.socket:
+    """A socket that is bound, and does not listen, keeps it for a server with SO_REUSEADDR."""
+    holder = socket.socket(socket.AF_INET6 if ":" in ip else socket.AF_INET)
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind((ip, 0))
+    return holder
 
 
 def _has_a_live_script() -> bool:

@@ -22,14 +22,15 @@ from ringsum.core.names import by_number, some_of
 from ringsum.launch.crew import by_blame
 from ringsum.launch.identity import Claim
 from ringsum.launch.reasons import (
-    IF_ONLY_RANK_0,
     After,
     Cause,
     Fate,
     Health,
     Result,
     is_past_a_job,
+    run_again,
     succeeds_without,
+    unfinished,
 )
 from ringsum.launch.roster import (
     CHANGING,
@@ -480,8 +481,7 @@ class _Decision:
         """An ended `Job` stays so under any WORLD_SIZE, so the hosts that are left will do."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
         owing = [roster.seats[at] for at in self._owing()]
-        hosts = some_of(host_of(seat.agent) or seat.last_host for seat in owing)
-        why = f"its Job has ended and is saved, but the script of {hosts} did not run to its end"
+        why = f"its {unfinished(host_of(seat.agent) or seat.last_host for seat in owing)}"
         causes = {*causes, *(seat.left_for for seat in owing if not seat.agent)} - {Cause.NONE}
         failure = _worst(self._report(it).failure if it.agent else it.failure for it in owing)
         self._forgive()
@@ -497,11 +497,10 @@ class _Decision:
         elif causes:
             self._stop(causes, why)
         else:
-            name = " with a new --launch" if roster.claim.launch else ""
-            hint = "" if 0 in self._owing() else f". {IF_ONLY_RANK_0}"
-            self._fail(
-                failure or _FAILED, f"{why}. To finish it, run the command again{name}{hint}"
+            advice = run_again(
+                has_rank_0=0 not in self._owing(), is_named=bool(roster.claim.launch)
             )
+            self._fail(failure or _FAILED, f"{why}. {advice}")
 
     def _final_code(self, seat: Seat) -> int:
         report = self._report(seat)

@@ -46,7 +46,7 @@ class Child:
     def __init__(self, popen: "subprocess.Popen[bytes]", reports: Path, lifeline: int) -> None:
         self.popen = popen
         self.lifeline = lifeline
-        """The kernel kills the group when this descriptor closes, even if the janitor is dead."""
+        """The kernel kills the group when this descriptor closes, as at the launcher's death."""
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
         self.outlets: list[int] = []
@@ -225,7 +225,6 @@ class Supervisor:
         self._janitor = subprocess.Popen(
             [sys.executable, "-I", "-S", janitor.__file__, self.directory],
             stdin=subprocess.PIPE,
-            bufsize=0,
             start_new_session=True,
         )
         self._children: list[Child] = []
@@ -258,7 +257,6 @@ class Supervisor:
             os.close(far_end)
         assert popen.stdout and popen.stderr
         child = Child(popen, self.directory, lifeline)
-        self._tell_janitor(f"+{popen.pid}")
         pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
         exit_watch = _watch(popen.pid)
         for pipe in pipes:
@@ -327,17 +325,11 @@ class Supervisor:
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
         child.close()
-        self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)
         child.popen.wait()
         child.ended.set()
         os.eventfd_write(self._exits, 1)
-
-    def _tell_janitor(self, line: str) -> None:
-        assert self._janitor.stdin
-        with suppress(BrokenPipeError):
-            self._janitor.stdin.write(f"{line}\n".encode())
 
 
 class _Pipe:

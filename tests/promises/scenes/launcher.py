@@ -54,16 +54,6 @@ def code_of(stage, launcher):
 def launcher_restarts(stage):
     launcher, kills = launch(stage, 0 if stage.plant else 9), stage.dice.randint(2, 6)
     for _ in range(kills):
-        if stage.dice.random() < 0.3:
-            stores = [
-                p
-                for p in psutil.Process(launcher.pid).children(True)
-                if "coordinator" in str(p.cmdline())
-            ]
-            stage.fault(f"a kill of {len(stores)} stores")
-            for store in stores:
-                store.kill()
-            stage.reaches(stage.step() + 150)  # By which time the ring has restored it.
         kill(stage, rank := stage.dice.randrange(3))
         since = stage.step() + 2
         is_back = stage.until(

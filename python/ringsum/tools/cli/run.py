@@ -9,21 +9,25 @@ import time
 import zlib
 from collections.abc import Callable
 from contextlib import closing
-from functools import partial
 from typing import Annotated, Any
 
 import typer
 
 from ringsum import _core
+from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, SettingError
 from ringsum.core.launchers import is_restart
-from ringsum.core.names import some_of
-from ringsum.lab import Fleet, StoreKind
+from ringsum.core.reporting import WORKER
+from ringsum.launch import local
 from ringsum.launch.agent import Agent
 from ringsum.launch.board import Board, default_job
+from ringsum.launch.crew import Crew
 from ringsum.launch.identity import Claim, this_boot
+from ringsum.launch.meeting import meeting_at
 from ringsum.launch.printer import Printer
-from ringsum.launch.reasons import IF_ONLY_RANK_0, After, succeeds_without
+from ringsum.launch.process import Output, Process
+from ringsum.launch.reasons import After, run_again, succeeds_without, unfinished
+from ringsum.launch.replica import reserve_a_port
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
@@ -49,7 +53,7 @@ def run(
         int | None,
         typer.Option("--workers", "-n", min=1, help="A whole job of so many, on this machine."),
     ] = None,
-    store: options.Store = StoreKind.COORDINATOR,
+    store: Annotated[str, typer.Option(hidden=True)] = "coordinator",
     # Gains a job that gets its dead workers back. Off with -n since a lockstep script that does not
     # resume would train from its start again, as under torchrun. Turn it on for a `Job`, or a
     # script that resumes. See journal/who-is-in-a-job.md.
@@ -137,16 +141,20 @@ def run(
     """
     if (workers is None) == (hosts is None):
         raise typer.BadParameter("give -n for a job on this machine, or --hosts for a fleet")
-    for name in _OF_A_FLEET if workers else ("store",):
+    if store != "coordinator":
+        raise typer.BadParameter(
+            "for etcd, set RINGSUM_COORDINATOR, and give --hosts 1 --per-host N"
+        )
+    for name in _OF_A_FLEET if workers else ():
         if getattr(context.get_parameter_source(name), "name", "") == "COMMANDLINE":
-            goes_with = "--hosts" if workers else "-n"
-            raise typer.BadParameter(f"--{name.replace('_', '-')} goes only with {goes_with}")
+            raise typer.BadParameter(f"--{name.replace('_', '-')} goes only with --hosts")
     os.environ.setdefault(_TIDIES, "1")
-    with closing(Printer()) as printer:
+    raise_descriptor_limit()
+    with closing(Printer()) as printer, closing(Supervisor()) as supervisor:
         if hosts is None:
             layout = Layout(workers or 1, processes, group or Group.REPLICA)
             raise typer.Exit(
-                _run_here(command, layout, store, restarts or 0, grace, after, printer)
+                _run_here(command, layout, restarts or 0, grace, after, supervisor, printer)
             )
         if (min_hosts or 0) > hosts:
             raise typer.BadParameter("--min-hosts cannot be more than --hosts")
@@ -170,74 +178,74 @@ def run(
             is_requeued=is_restart(),
             after=after,
         )
-        host = host or socket.gethostname()
-        agent = partial(Agent, command, layout, terms, host=host, grace=grace, output=printer)
-        agent = partial(agent, health_check=health_check, warms_up=warm_spares)
-        raise typer.Exit(_run_an_agent(agent))
+        agent = Agent(
+            command,
+            layout,
+            terms,
+            board=(board := _board()),
+            host=host or socket.gethostname(),
+            grace=grace,
+            supervisor=supervisor,
+            output=printer,
+            health_check=health_check,
+            warms_up=warm_spares,
+        )
+        # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
+        _hear_signals(agent.leave, agent.warn, is_impatient=lambda number: number == signal.SIGINT)
+        found_by = zip(local_jobs.VARIABLES, (board.url, board.job, board.secret), strict=True)
+        local_jobs.publish(supervisor.directory, dict(found_by))
+        raise typer.Exit(agent.run())
 
 
 def _run_here(
     command: list[str],
     layout: Layout,
-    store: StoreKind,
     restarts: int,
     grace: float,
     after: After,
-    printer: Printer,
+    supervisor: Supervisor,
+    output: Output,
 ) -> int:
-    with Fleet(
-        command,
-        layout.workers,
-        processes=layout.processes,
-        group=layout.group,
-        store=store,
-        has_disk=True,
-        output=printer,
-    ) as fleet:
-        fleet.store.start()
-        fleet.crew.grace, fleet.crew.knows_the_past = grace, not is_restart()
-        fleet.crew.after = after
+    """The launcher itself serves the store, which so lives exactly as long as the job can."""
+    folder, env = supervisor.directory, local.identity()
+    job, secret = env["RINGSUM_JOB"], env["RINGSUM_SECRET"]
+    with Coordinator(secret=secret) as store, reserve_a_port("127.0.0.1") as master:
+        env |= layout.shared(folder, 1) | meeting_at("127.0.0.1", master.getsockname()[1], "lo")
+        env = {**os.environ, **env, "RINGSUM_COORDINATOR": store.url}
+        places, command = (layout.own(0, n) for n in range(layout.workers)), layout.command(command)
+        workers = [Process(supervisor, own[WORKER], command, env | own, output) for own in places]
+        crew = Crew(workers, folder, output)
+        crew.restarts, crew.grace, crew.after = restarts, grace, after
+        crew.is_told_whole, crew.knows_the_past = layout.is_one_group, not is_restart()
 
         def stop(_: int) -> None:
-            fleet.ask_to_stop(grace)
-            printer("ringsum", f"workers have {grace:g} s to end, or signal again", True)
+            crew.ask_to_stop(grace)
+            crew.say(f"workers have {grace:g} s to end, or signal again")
 
-        heard = _hear_signals(stop, fleet.crew.warn, is_impatient=lambda _: True)
-        fleet.start()
-        local_jobs.publish(fleet.directory, fleet.env)
-        code = fleet.wait(restarts, keeps_store=True)
-        if fleet.crew.has_succeeded and not heard:
-            lost = [worker for worker in fleet.crew.workers if worker.returncode]
-            if owing := [worker.name for worker in lost if fleet.crew.is_needed(worker)]:
-                line = (
-                    f"the Job has ended and is saved, but the script of {some_of(owing)} did not "
-                    "run to its end. To finish it, run the command again"
-                )
-                printer("ringsum", line if "w0" in owing else f"{line}. {IF_ONLY_RANK_0}", True)
-                return 1 if code in (0, LOST) else code
-            if lost:
-                printer("ringsum", succeeds_without(worker.name for worker in lost), True)
-            return 0
-        if fleet.crew.is_paused:
-            return LOST
-        return 128 + heard[0][0] if heard else code
+        heard = _hear_signals(stop, crew.warn, is_impatient=lambda _: True)
+        local_jobs.publish(folder, env)
+        crew.start()
+        code = local.run(crew, supervisor, lambda: local.look(store.url, job, secret))
+    if crew.has_succeeded and not heard:
+        lost = [worker for worker in crew.workers if worker.returncode]
+        if owing := [worker.name for worker in lost if crew.is_needed(worker)]:
+            crew.say(f"the {unfinished(owing)}. {run_again(has_rank_0='w0' not in owing)}")
+            return 1 if code in (0, LOST) else code
+        if lost:
+            crew.say(succeeds_without(worker.name for worker in lost))
+        return 0
+    if crew.is_paused:
+        return LOST
+    return 128 + heard[0][0] if heard else code
 
 
-def _run_an_agent(make: Callable[..., Agent]) -> int:
+def _board() -> Board:
     if not (url := os.environ.get("RINGSUM_COORDINATOR")):
         raise SettingError(
             "--hosts needs RINGSUM_COORDINATOR, the store at which the hosts meet. Start one with "
             "`ringsum coordinator --listen ADDRESS:7400`, and set it to ringsum://ADDRESS:7400"
         )
-    board = Board(url, os.environ.get("RINGSUM_JOB") or default_job())
-    raise_descriptor_limit()
-    with closing(Supervisor()) as supervisor:
-        agent = make(board=board, supervisor=supervisor)
-        # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
-        _hear_signals(agent.leave, agent.warn, is_impatient=lambda number: number == signal.SIGINT)
-        found_by = zip(local_jobs.VARIABLES, (url, board.job, board.secret), strict=True)
-        local_jobs.publish(supervisor.directory, dict(found_by))
-        return agent.run()
+    return Board(url, os.environ.get("RINGSUM_JOB") or default_job())
 
 
 def _hear_signals(

@@ -4,14 +4,13 @@ import os
 import socket
 import stat
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum.lab.bench.channel import Channel
-from ringsum.lab.bench.section import Section
+from ringsum.lab.bench.job import BenchJob
+from ringsum.lab.bench.remote import RemoteFleet
 from ringsum.tools.doctor import network
 from ringsum.tools.doctor.check import Grade
 from ringsum.tools.watch import Observer
@@ -92,15 +91,17 @@ def test_the_doctor_warns_of_a_short_secret_on_loopback(file, monkeypatch, secre
         assert [check.grade for check in checks if check.subject == "secret"] == [grade]
 
 
-def test_strangers_who_say_nothing_or_nonsense_do_not_hold_up_a_benchmark():
-    with ThreadPoolExecutor() as threads, ExitStack() as stack:
-        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-        for words in (b"", b"\0", b"\xff" * 100):
-            stack.enter_context(socket.create_connection(listener.getsockname())).sendall(words)
-        section = stack.enter_context(closing(Section()))
-        accepted = threads.submit(section.accept, listener, "secret", 1, lambda: True)
-        call = threads.submit(Channel.call, "{}:{}".format(*listener.getsockname()), "secret", "w0")
-        with closing(call.result(60)) as channel:
-            accepted.result(60)
-            channel.send(heard=True)
-            assert section.ask() == {"heard": True}
+def test_a_benchmark_of_a_fleet_is_conducted_only_through_a_private_folder(monkeypatch):
+    served, serve = [], socket.create_server
+
+    def note(address, **options):
+        served.append((options["family"], stat.S_IMODE(Path(address).parent.stat().st_mode)))
+        return serve(address, **options)
+
+    monkeypatch.setattr(socket, "create_server", note)
+    with ringsum.Coordinator() as coordinator:
+        for key, value in {"COORDINATOR": coordinator.url, "NAME": "w0", "WORKERS": "1"}.items():
+            monkeypatch.setenv(f"RINGSUM_{key}", value)
+        with closing(RemoteFleet()) as fleet:
+            assert fleet.run(BenchJob(1, 1000, steps=1))
+    assert served == [(socket.AF_UNIX, 0o700)]

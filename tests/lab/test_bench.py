@@ -6,7 +6,6 @@ import subprocess
 import sys
 
 import pytest
-from ringsum.lab.bench.remote import FAN_OUT
 from ringsum.lab.network import HOST_DEVICE
 from support import needs_root
 
@@ -68,8 +67,8 @@ def test_workers_of_a_fleet_find_one_another_and_just_one_reports():
 
 
 @needs_root
-def test_a_fleet_is_checked_through_a_tree_and_no_link_carries_samples_in_every_step():
-    workers, steps = FAN_OUT + 3, 30
+def test_a_fleet_is_checked_whole_and_no_link_carries_samples_in_every_step():
+    workers, steps = 19, 30
     then_count = ["sh", "-c", '"$@" && cat /proc/net/dev', "sh"]
     lab = [*RINGSUM, "lab", f"-n{workers}", "--store=etcd", *then_count]
     options = ["--values=2e4", f"--steps={steps}", "--backend=ringsum", "--backend=tcp"]

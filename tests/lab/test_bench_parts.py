@@ -11,8 +11,8 @@ from ringsum.lab.bench.conductor import Record, StepRecord
 from ringsum.lab.bench.gradients import Gradients, Sampler
 from ringsum.lab.bench.job import Backend, BenchJob, Mix
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, shapes_of, total_size
-from ringsum.lab.bench.reports import merge
 from ringsum.lab.bench.result import summarize
+from ringsum.lab.bench.section import merge
 
 
 @pytest.mark.parametrize("mix", list(Mix))

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -63,6 +64,6 @@ class Books:
         return exact
 
 
-def disagreements(digests: Mapping[str, int]) -> int:
+def disagreements(digests: Mapping[Any, int]) -> int:
     """Takes how many workers had each digest, and gives how many differed from most."""
     return sum(digests.values()) - max(digests.values())

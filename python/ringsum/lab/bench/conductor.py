@@ -1,13 +1,13 @@
 """Keeps a benchmark's workers in time. Each question here meets a `send` in worker.py."""
 
-import secrets
 import time
-from dataclasses import asdict, dataclass
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 from ringsum.lab.bench.audit import Books, disagreements
 from ringsum.lab.bench.job import BenchJob
-from ringsum.lab.bench.section import Section
+from ringsum.lab.bench.section import Message
 
 # Long enough for everyone to be told of the start, and to be asleep again, before it comes.
 _NOTICE_SECONDS = 0.005
@@ -39,12 +39,11 @@ class Record:
     """If the job is traced: for each rank and step, its seconds, its CPU's, and its `Event`s."""
 
 
-def conduct(job: BenchJob, workers: Section) -> Record:
-    addresses = workers.ask(**asdict(job))["addresses"]
-    joined = workers.ask(name=f"bench-{secrets.token_hex(4)}", addresses=addresses)
-    steps = [_step(job, workers) for _ in range(job.warmup + job.steps)]
-    used = workers.ask()
-    closed = workers.ask()
+def conduct(job: BenchJob, ask: Callable[..., Message]) -> Record:
+    """`ask` tells all workers its keywords, and returns their reports merged."""
+    joined = ask(**ask(job=job))
+    steps = [_step(job, ask) for _ in range(job.warmup + job.steps)]
+    used, closed = ask(), ask()
     return Record(
         schedule=joined["schedule"],
         join_seconds=joined["seconds"],
@@ -52,15 +51,15 @@ def conduct(job: BenchJob, workers: Section) -> Record:
         memory_bytes=used["memory_bytes"],
         sockets=used["sockets"],
         books=Books(**closed["books"]),
-        timelines={int(rank): line for rank, line in closed["timelines"].items()},
+        timelines=closed["timelines"],
     )
 
 
-def _step(job: BenchJob, workers: Section) -> StepRecord:
+def _step(job: BenchJob, ask: Callable[..., Message]) -> StepRecord:
     # A worker that hears late starts late, which can only lengthen the others' time.
     notice = _NOTICE_SECONDS + _NOTICE_SECONDS_A_WORKER * job.workers
-    timed = workers.start_at(began := time.monotonic() + notice)
-    checked = workers.ask()
+    timed = ask(start=(began := time.monotonic() + notice))
+    checked = ask()
     return StepRecord(
         seconds=timed["seconds"],
         cpu_seconds=checked["cpu_seconds"],

@@ -1,65 +1,75 @@
-"""The workers that report to one process, which hears them as if they were one."""
+"""The workers that one process has started, which it hears as if they were one."""
 
+import operator
 import selectors
 import socket
-import time
-from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import reduce
+from multiprocessing.connection import Connection, wait
+from pathlib import Path
+from typing import Any
 
-from ringsum.lab.bench.channel import Channel, Door, Message
-from ringsum.lab.bench.reports import merge
 from ringsum.lab.errors import LabError
+from ringsum.launch.process import Process
 
-_ARRIVAL_SECONDS = 600.0
+Message = dict[str, Any]
+
+SOCKET = "conductor"
+_EXIT_SECONDS = 30.0
+_MERGERS: dict[str, Callable[[Any, Any], Any]] = {
+    **dict.fromkeys(["name", "schedule"], lambda one, _: one),
+    **dict.fromkeys(["seconds", "memory_bytes", "sockets"], max),
+    **dict.fromkeys(["cpu_seconds", "bytes_sent"], operator.add),
+    **dict.fromkeys(["addresses", "timelines"], operator.or_),
+    "digests": lambda one, other: Counter(one) + Counter(other),
+    "books": lambda one, other: {key: one[key] + other[key] for key in one},
+}
+
+
+def merge(one: Message, other: Message) -> Message:
+    """Two workers' reports become one, so that a step's report does not grow with the fleet."""
+    return {key: _MERGERS[key](value, other[key]) for key, value in one.items()}
 
 
 class Section:
-    def __init__(self) -> None:
-        self._channels: list[tuple[str, Channel]] = []
+    """They call a Unix socket, which reaches across namespaces. Its folder must be private."""
 
-    def accept(
-        self, listener: socket.socket, secret: str | None, count: int, all_alive: Callable[[], bool]
-    ) -> None:
-        deadline = time.monotonic() + _ARRIVAL_SECONDS
-        with closing(Door(listener, secret)) as door:
-            while len(self._channels) < count:
-                if not all_alive() or time.monotonic() > deadline:
-                    raise LabError(f"only {len(self._channels)} of {count} workers started")
-                self._channels += door.admit(timeout=0.5)
+    def __init__(self, folder: Path, processes: Sequence[Process], count: int) -> None:
+        self._processes, self._names, address = processes, dict[Any, str](), str(folder / SOCKET)
+        with socket.create_server(address, family=socket.AF_UNIX, backlog=count) as listener:
+            for process in processes:
+                process.start()
+            while len(self._names) < count:
+                if wait([listener], 0.5):
+                    line: Any = Connection(listener.accept()[0].detach())
+                    self._names[line] = line.recv()
+                elif not all(process.running for process in processes):
+                    raise LabError(f"only {len(self._names)} of {count} workers started")
 
     def ask(self, **message: object) -> Message:
         """Tells everyone the same, and returns their reports merged."""
-        return self._ask(lambda: message)
-
-    def start_at(self, moment: float) -> Message:
-        """Asks for a step. Machines share no clock, so each worker is told how long to wait."""
-        return self._ask(lambda: {"start_in": moment - time.monotonic()})
-
-    def close(self) -> None:
-        for _, channel in self._channels:
-            channel.close()
-
-    def _ask(self, message: Callable[[], Message]) -> Message:
-        for _, channel in self._channels:
-            # A worker that has died is named when its report is missed.
-            with suppress(ConnectionError):
-                channel.send(**message())
+        for line in self._names:
+            with suppress(ConnectionError):  # One that has died is named when its report is missed.
+                line.send(message)
         return reduce(merge, self._reports())
+
+    def finish(self) -> None:
+        """After the last question."""
+        for process in self._processes:
+            process.wait(_EXIT_SECONDS)
 
     def _reports(self) -> Iterator[Message]:
         """As they come, so that a death is seen at once."""
         with selectors.DefaultSelector() as selector:
-            for name, channel in self._channels:
-                selector.register(channel, selectors.EVENT_READ, (name, channel))
+            for line in self._names:
+                selector.register(line, selectors.EVENT_READ, line)
             while selector.get_map():
-                for key, _ in selector.select():
-                    selector.unregister(key.fileobj)
-                    yield _report(*key.data)
-
-
-def _report(name: str, channel: Channel) -> Message:
-    try:
-        return channel.receive()
-    except (EOFError, OSError):
-        raise LabError(f"worker {name} of the benchmark failed; see its output") from None
+                for line in (key.data for key, _ in selector.select()):
+                    selector.unregister(line)
+                    try:
+                        yield line.recv()
+                    except (EOFError, OSError):
+                        why = f"worker {self._names[line]} of the benchmark failed; see its output"
+                        raise LabError(why) from None

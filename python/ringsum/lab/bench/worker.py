@@ -2,83 +2,76 @@
 
 import os
 import re
-import socket
+import secrets
 import sys
 import time
 from contextlib import suppress
+from multiprocessing.connection import Client, Connection
 from pathlib import Path
-from urllib.parse import urlsplit
+from typing import Any
 
+import numpy as np
+
+from ringsum import _core
 from ringsum.lab.bench.audit import Books
 from ringsum.lab.bench.backends import SUMMERS, Meeting, Summer, sleep_until
-from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.gradients import Gradients, Sampler
-from ringsum.lab.bench.job import Backend, BenchJob, Device, Dtype, Mix
+from ringsum.lab.bench.job import Backend, BenchJob
 from ringsum.lab.bench.mixes import shapes_of
+from ringsum.lab.bench.section import SOCKET
+from ringsum.launch.replica import reserve_a_port
 
 
-def command(conductor: str) -> list[str]:
+def command(folder: Path) -> list[str]:
     """Its rank comes from RINGSUM_RANK, or from mpirun."""
-    return [sys.executable, "-m", "ringsum.lab.bench.worker", conductor]
+    return [sys.executable, "-m", "ringsum.lab.bench.worker", str(folder / SOCKET)]
 
 
-def own_address() -> str:
-    """The one that ringsum would advertise."""
-    if advertised := os.environ.get("RINGSUM_ADVERTISE"):
-        return advertised.partition(":")[0]
-    store = urlsplit(os.environ["RINGSUM_COORDINATOR"].partition(",")[0])
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        # This sends nothing: it only looks up the route.
-        probe.connect((store.hostname, store.port))
-        return str(probe.getsockname()[0])
-
-
-def serve(conductor: Channel, rank: int) -> None:
-    fields = conductor.receive()
-    fields.update(mix=Mix(fields["mix"]), backend=Backend(fields["backend"]))
-    fields.update(dtype=Dtype(fields["dtype"]), device=Device(fields["device"]))
-    job = BenchJob(**fields)
+def serve(conductor: "Connection[Any, Any]", rank: int) -> None:
+    job: BenchJob = conductor.recv()["job"]
     shapes = shapes_of(job.mix, job.values)
     gradients, sampler, books = Gradients(shapes, rank), Sampler(shapes), Books()
-    port = socket.socket()
-    port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    port.bind((own_address(), 0))
+    port = reserve_a_port(_own_address())
     summer = _summer_class(job.backend)(job, rank, gradients, port)
     books.submitted(summer.refresh(sampler))
     memory_before, sockets_before = _memory_bytes("VmRSS"), _count_sockets()
-    conductor.send(addresses={rank: "{}:{}".format(*port.getsockname())})
-    _join(conductor, summer)
+    addresses = {rank: "{}:{}".format(*port.getsockname())}
+    conductor.send({"name": f"bench-{secrets.token_hex(4)}", "addresses": addresses})
+
+    message, began = conductor.recv(), time.monotonic()
+    first, following = (message["addresses"][at % job.workers] for at in (0, rank + 1))
+    summer.join(Meeting(message["name"], first, following))
+    conductor.send({"seconds": time.monotonic() - began, "schedule": summer.schedule})
 
     timeline = []
     for steps_left in reversed(range(job.warmup + job.steps)):
-        start = conductor.receive()["start_in"] + time.monotonic()
+        start = conductor.recv()["start"]
         with summer.timeline() as events:
             sleep_until(start)
             cpu_before = time.process_time()
             sums = summer.step()
             seconds = time.monotonic() - start
-            conductor.send(seconds=seconds)
+            conductor.send({"seconds": seconds})
 
             # Checking waits for the slowest worker, or it would take the cores that that one needs.
-            conductor.receive()
+            conductor.recv()
             cpu_seconds, sent = time.process_time() - cpu_before, summer.bytes_sent()
         timeline.append((seconds, cpu_seconds, [e._replace(start=e.start - start) for e in events]))
         digest, sample = summer.audit(sums, sampler)
-        if rank == 0:
-            books.delivered(sample)
+        books.delivered(sample if rank == 0 else np.zeros_like(sample))
         if steps_left:
             books.submitted(summer.refresh(sampler))
-        conductor.send(cpu_seconds=cpu_seconds, bytes_sent=sent, digests={digest: 1})
+        conductor.send({"cpu_seconds": cpu_seconds, "bytes_sent": sent, "digests": {digest: 1}})
 
-    conductor.receive()
+    conductor.recv()
     memory_bytes = _memory_bytes("VmHWM") - memory_before
     if residuals := summer.residuals():
         books.held_back(sampler.take(residuals))
-    conductor.send(memory_bytes=memory_bytes, sockets=_count_sockets() - sockets_before)
+    conductor.send({"memory_bytes": memory_bytes, "sockets": _count_sockets() - sockets_before})
 
-    conductor.receive()
+    conductor.recv()
     summer.close()
-    conductor.send(books=vars(books), timelines={rank: timeline} if job.traced else {})
+    conductor.send({"books": vars(books), "timelines": {rank: timeline} if job.traced else {}})
 
 
 def _summer_class(backend: Backend) -> type[Summer]:
@@ -91,12 +84,13 @@ def _summer_class(backend: Backend) -> type[Summer]:
     return trainer.Torch if backend is Backend.TORCH else trainer.TorchAlone
 
 
-def _join(conductor: Channel, summer: Summer) -> None:
-    message = conductor.receive()
-    addresses, next_rank = message["addresses"], (summer.rank + 1) % summer.job.workers
-    started = time.monotonic()
-    summer.join(Meeting(message["name"], addresses["0"], addresses[str(next_rank)]))
-    conductor.send(seconds=time.monotonic() - started, schedule=summer.schedule)
+def _own_address() -> str:
+    """The one that ringsum would advertise."""
+    if advertised := os.environ.get("RINGSUM_ADVERTISE"):
+        return advertised.partition(":")[0]
+    return _core.Observer(
+        os.environ["RINGSUM_COORDINATOR"], "", os.getenv("RINGSUM_SECRET", "")
+    ).local_ip()
 
 
 def _memory_bytes(field: str) -> int:
@@ -117,7 +111,8 @@ def main(conductor: str) -> None:
     rank = int(os.environ.get("RINGSUM_RANK") or os.environ["OMPI_COMM_WORLD_RANK"])
     name = os.environ.get("RINGSUM_NAME", f"w{rank}")
     try:
-        serve(Channel.call(conductor, os.environ.get("RINGSUM_SECRET"), name), rank)
+        (line := Client(conductor)).send(name)
+        serve(line, rank)
     except EOFError:
         # The conductor has given up, and says why itself.
         sys.exit(1)

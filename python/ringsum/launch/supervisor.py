@@ -2,6 +2,7 @@
 
 import _thread
 import fcntl
+import io
 import logging
 import os
 import resource
@@ -17,13 +18,13 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import IO
 
 import psutil
 
 from ringsum.core.errors import Error
 from ringsum.core.reporting import JOINED
 from ringsum.launch import janitor, pipelines, scratch
+from ringsum.launch.replica import LANES, PIPES
 
 OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
@@ -43,18 +44,16 @@ class Child:
     script saves. So a run lasts as long as its command, or any process that has joined a job.
     """
 
-    def __init__(self, popen: "subprocess.Popen[bytes]", reports: Path, lifeline: int) -> None:
+    def __init__(
+        self, popen: "subprocess.Popen[bytes]", reports: Path, lifeline: int, pipes: set[str]
+    ) -> None:
         self.popen = popen
         self.lifeline = lifeline
         """The kernel kills the group when this descriptor closes, as at the launcher's death."""
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
         self.outlets: list[int] = []
-        self._reports = reports
-        self._is_stopping = False
-        self._own_pipes = {
-            pipelines.name_of(it.fileno()) for it in (popen.stdout, popen.stderr) if it
-        }
+        self._reports, self._own_pipes, self._is_stopping = reports, pipes, False
         self._scripts: set[int] = set()
         self._held: list[pipelines.Outlet] = []
 
@@ -236,15 +235,19 @@ class Supervisor:
 
     def spawn(self, command: Sequence[str], env: Mapping[str, str], on_line: OnLine) -> Child:
         far_end, lifeline = os.pipe()
+        outlets, inlets = zip(
+            *(os.pipe() for _ in range(2 + 2 * int(env.get(LANES, 0)))), strict=True
+        )
+        pipes = [_Pipe(outlet, on_line, at % 2 == 1) for at, outlet in enumerate(outlets)]
         try:
             popen = subprocess.Popen(
                 command,
-                env=env,
+                env={**env, PIPES: " ".join(map(str, inlets[2:]))},
                 stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
+                stdout=inlets[0],
+                stderr=inlets[1],
                 start_new_session=True,
-                pass_fds=[far_end],
+                pass_fds=[far_end, *inlets[2:]],
             )
         except OSError as error:
             os.close(lifeline)
@@ -254,10 +257,9 @@ class Supervisor:
             fcntl.fcntl(far_end, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(far_end, fcntl.F_SETFL, os.O_ASYNC)
         finally:
-            os.close(far_end)
-        assert popen.stdout and popen.stderr
-        child = Child(popen, self.directory, lifeline)
-        pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
+            for descriptor in far_end, *inlets:
+                os.close(descriptor)
+        child = Child(popen, self.directory, lifeline, {*map(pipelines.name_of, outlets)})
         exit_watch = _watch(popen.pid)
         for pipe in pipes:
             self._selector.register(pipe.file, selectors.EVENT_READ, partial(self._relay, pipe))
@@ -335,18 +337,16 @@ class Supervisor:
 class _Pipe:
     """Cuts one of a child's outputs into lines."""
 
-    def __init__(self, file: IO[bytes], on_line: OnLine, is_error: bool) -> None:
-        os.set_blocking(file.fileno(), False)
-        self.file = file
+    def __init__(self, descriptor: int, on_line: OnLine, is_error: bool) -> None:
+        os.set_blocking(descriptor, False)
+        self.file = io.FileIO(descriptor)
         self._on_line = on_line
         self._is_error = is_error
         self._unfinished = b""
 
     def read(self) -> bytes | None:
         """Relays what has arrived and returns it: None if nothing yet, and empty at the end."""
-        try:
-            data = os.read(self.file.fileno(), 1 << 16)
-        except BlockingIOError:
+        if (data := self.file.read(1 << 16)) is None:
             return None
         # A carriage return ends a line too, or a progress bar would show only at the end.
         lines = (self._unfinished + data).splitlines(keepends=True)

@@ -55,6 +55,7 @@ class Layout(NamedTuple):
         return {
             **{key: os.environ.get(key, value) for key, value in defaults.items()},
             **({} if self.is_one_group else {"RINGSUM_WORKERS": str(hosts * self.workers)}),
+            replica.LANES: str(self.processes or 0),
             REPORTS: str(folder),
             PER_HOST: str(self.workers),
             "WORLD_SIZE": str(hosts * local),

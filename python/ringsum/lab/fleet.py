@@ -18,7 +18,7 @@ from ringsum.launch.supervisor import raise_descriptor_limit
 from ringsum.launch.variables import Group, Layout
 
 
-class Fleet:
+class Fleet(ExitStack):
     """Workers w0, w1, ... all run `command`, on loopback or, given a `topology`, in a lab.
 
     With `processes`, each is a replica of so many. Nothing runs until `start`. Leaving the `with`
@@ -39,6 +39,7 @@ class Fleet:
         env: Mapping[str, str] | None = None,
         output: Output = print_prefixed,
     ) -> None:
+        super().__init__()
         raise_descriptor_limit()
         names = [f"w{rank}" for rank in range(workers)]
         self._layout, identity = Layout(workers, processes, group), local.identity()
@@ -62,13 +63,7 @@ class Fleet:
             }
             self.crew = Crew([*self.workers.values()], self.directory, output)
             self.crew.is_told_whole = self._layout.is_one_group
-            self._cleanup = stack.pop_all()
-
-    def __enter__(self) -> "Fleet":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self._cleanup.close()
+            self.push(stack.pop_all())
 
     @property
     def network(self) -> Network:

@@ -464,7 +464,9 @@ def _take_checkpoint(scene: Scene, order: Order, name: str) -> str:
 
 
 def intrude(scene: Scene) -> None:
-    with pester(scene.pick_worker(), scene.random):
+    worker, members = scene.pick_worker(), (scene.fleet.look() or {})["ring"]["members"]
+    (address,) = (each["address"] for each in members if each["name"] == worker.name)
+    with pester(worker, address, scene.random):
         scene.until_steps(10)
 
 

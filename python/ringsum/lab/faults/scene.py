@@ -29,39 +29,13 @@ class Stuck(LabError):
 
 
 @dataclass(frozen=True)
-class RecordedJob:
+class RecordedJob(workload.Load):
     workers: int
     store: StoreKind = StoreKind.COORDINATOR
     topology: Topology | None = field(default_factory=Topology)
     """None runs the job on loopback, where no link can be cut."""
     schedule: str = "auto"
-    values: int = 100_000
     compute: float = 0.02
-    backward: float = 0.0
-    """If set, `compute` is an exact forward pass, and tensors are handed in over these seconds."""
-    bad_input: float = 0.02
-    spikes: float = 0.0
-    """The share of steps in which some gradient is up to 1e6 times too large."""
-    outlier: str = ""
-    """A worker whose gradients are 30 times the others', and often a second late."""
-    flushes: float = 0.0
-    """The share of steps in which some worker asks for a flush."""
-    owes: bool = False
-    """Its flushes are owed rounds, as under PyTorch. It can then have no rollback or resume."""
-    rollbacks: float = 0.0
-    """The share of steps after which all load a recent checkpoint."""
-    absences: float = 0.0
-    """The share of steps in which some worker abstains, and in which one lacks each tensor."""
-    stalls: bool = False
-    """Some fault stalls a trainer until it is skipped, so not all may abstain at once."""
-    light: bool = False
-    """Spends next to no time on the record, which then cannot show conservation."""
-    loaders: int = 0
-    """Children that each worker forks once it has joined, as a data loader does."""
-    signals: float = 0.0
-    """A second, for each worker. Those that come during a call raise from it."""
-    forks: float = 0.0
-    """A second, for each worker, of children that soon exit."""
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
@@ -81,8 +55,9 @@ class RecordedJob:
         return math.isfinite(float(self.straggler_wait))
 
 
-class Scene:
+class Scene(ExitStack):
     def __init__(self, job: RecordedJob, folder: Path, seed: int) -> None:
+        super().__init__()
         if any(folder.rglob(record.RUNS)):
             raise LabError(f"{folder} already holds a record; remove it, or choose another folder")
         folder.mkdir(parents=True, exist_ok=True)
@@ -97,15 +72,7 @@ class Scene:
         self.twins: list[Process] = []
         self._last_whole_step: dict[str, int] = {}
 
-        command = [sys.executable, "-m", job.program, str(folder), "--progress"]
-        command += [f"--values={job.values}", f"--compute={job.compute}"]
-        command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
-        command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
-        command += [f"--signals={job.signals}", f"--forks={job.forks}"]
-        command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
-        command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
-        command += [f"--outlier={job.outlier}", *(["--owes"] if job.owes else [])]
-        command += ["--stalls"] if job.stalls else []
+        command = [sys.executable, "-m", job.program, str(folder), "--progress", *job.arguments()]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
@@ -126,13 +93,7 @@ class Scene:
                 output=self.hear,
             )
             self.fleet = stack.enter_context(fleet)
-            self._cleanup = stack.pop_all()
-
-    def __enter__(self) -> "Scene":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self._cleanup.close()
+            self.push(stack.pop_all())
 
     def log(self, name: str, line: str) -> None:
         self._log.write(f"{time.time():.3f} [{name}] {line}\n")

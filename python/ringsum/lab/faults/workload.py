@@ -16,6 +16,7 @@ import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import Field, dataclass, field, fields
 from enum import Enum
 from functools import partial
 from pathlib import Path
@@ -72,6 +73,44 @@ class Order(str, Enum):
 
     def path(self, folder: Path, worker: str) -> Path:
         return folder / f"{worker}.{self.value}"
+
+
+def _option(default: object, words: str) -> Any:
+    return field(default=default, metadata={"help": words})
+
+
+def _flag(option: Field[Any]) -> str:
+    return "--" + option.name.replace("_", "-")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Load:
+    """What each worker does. These are also the options of its command line."""
+
+    values: float = _option(100_000, "about how many a gradient has")
+    steps: float = _option(math.inf, "the job ends after this many")
+    seconds: float = _option(math.inf, "the job ends after this long")
+    compute: float = _option(0.0, "mean seconds of sleep before each step")
+    backward: float = _option(0.0, "seconds over which to hand tensors in, after an exact compute")
+    bad_input: float = _option(0.02, "the share of steps that someone spoils")
+    spikes: float = _option(0.0, "the share of steps with a gradient up to 1e6 times too large")
+    outlier: str = _option("", "a worker whose gradients are 30 times larger, and often late")
+    flushes: float = _option(0.0, "the share of steps that ask for a flush")
+    owes: bool = _option(False, "flushes are owed rounds, as under PyTorch; not with rollbacks")
+    stalls: bool = _option(False, "trainers may be stalled, so not all may abstain at once")
+    rollbacks: float = _option(0.0, "the share of steps after which all load a recent checkpoint")
+    absences: float = _option(0.0, "the share of steps that lack each tensor, or a gradient")
+    loaders: int = _option(0, "children to fork, as a data loader does")
+    signals: float = _option(0.0, "a second; each raises from a call, if in one")
+    forks: float = _option(0.0, "a second, between any two calls, of children that soon exit")
+    # Gains a step whose time is the ring's and not the record's; by how much was not measured. Off
+    # since a record without residuals cannot show their conservation. Turn it on only for timing.
+    # See journal/fault-testing.md.
+    light: bool = _option(False, "for timing: thin digests, and no residuals")
+
+    def arguments(self) -> list[str]:
+        given = ((_flag(each), getattr(self, each.name)) for each in fields(Load))
+        return [flag if it is True else f"{flag}={it}" for flag, it in given if it is not False]
 
 
 class Model:
@@ -419,31 +458,11 @@ def main(trainer: type[Trainer] = Trainer) -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    add = parser.add_argument
-    add("record", type=Path, help="the folder to write to")
-    add("--values", type=float, default=1e5, help="about how many a gradient has")
-    add("--steps", type=int, default=math.inf, help="the job ends after this many")
-    add("--seconds", type=float, default=math.inf, help="the job ends after this long")
-    add("--compute", type=float, default=0.0, help="mean seconds of sleep before each step")
-    add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
-    add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
-    add("--spikes", type=float, default=0.0, help="the share of steps with a huge gradient")
-    add("--outlier", help="a worker whose gradients are far larger, and often late")
-    add("--flushes", type=float, default=0.0, help="the share of steps that ask for a flush")
-    add("--owes", action="store_true", help="makes each flush an owed round, as under PyTorch")
-    add("--stalls", action="store_true", help="trainers may be stalled until they are skipped")
-    add("--rollbacks", type=float, default=0.0, help="the share that end in loading a checkpoint")
-    add(
-        "--absences", type=float, default=0.0, help="the share that lack each tensor, or a gradient"
-    )
-    add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
-    add("--signals", type=float, default=0.0, help="a second; each raises from a call, if in one")
-    add("--forks", type=float, default=0.0, help="a second, between any two calls")
-    # Gains a step whose time is the ring's and not the record's; by how much was not measured. Off
-    # since a record without residuals cannot show their conservation. Turn it on only for timing.
-    # See journal/fault-testing.md.
-    add("--light", action="store_true", help="for timing: thin digests, and no residuals")
-    add("--progress", action="store_true", help="print each step's number and size")
+    parser.add_argument("record", type=Path, help="the folder to write to")
+    parser.add_argument("--progress", action="store_true", help="print each step's number and size")
+    for each in fields(Load):
+        kind: Any = {"action": "store_true"} if each.type is bool else {"type": each.type}
+        parser.add_argument(_flag(each), default=each.default, **kind, **each.metadata)
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     trainer(parser.parse_args(), os.environ["RINGSUM_NAME"]).run()
 

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -11,6 +11,10 @@ from ringsum.tools.cli import options
 from ringsum.tools.cli.check import check, require_checkout
 
 _FAULTS = "Faults, under a load of the lab's own that takes the place of COMMAND"
+
+
+def _fault(words: str, **more: Any) -> Any:
+    return typer.Option(help=words, rich_help_panel=_FAULTS, **more)
 
 
 def lab(
@@ -25,39 +29,19 @@ def lab(
     queue: options.HostQueue = Topology.queue,
     mtu: options.Mtu = Topology.mtu,
     loss: options.Loss = Topology.loss,
-    record: Annotated[
-        Path | None,
-        typer.Option(help="Where to record what every caller saw.", rich_help_panel=_FAULTS),
-    ] = None,
-    faults: Annotated[
-        str,
-        typer.Option(help="In order, such as kill,split,kill-at-voted.", rich_help_panel=_FAULTS),
-    ] = "",
-    random_faults: Annotated[
-        int, typer.Option(min=0, help="How many to draw after those.", rich_help_panel=_FAULTS)
-    ] = 0,
-    seed: Annotated[
-        int, typer.Option(help="Decides kinds, victims and delays.", rich_help_panel=_FAULTS)
-    ] = 0,
-    schedule: Annotated[
-        str, typer.Option(help="auto, flat, nested or direct.", rich_help_panel=_FAULTS)
-    ] = "auto",
-    values: Annotated[
-        float, typer.Option(min=1, help="In each gradient.", rich_help_panel=_FAULTS)
-    ] = 1e5,
-    compute: Annotated[
-        float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
-    ] = 0.02,
+    record: Annotated[Path | None, _fault("Where to record what every caller saw.")] = None,
+    faults: Annotated[str, _fault("In order, such as kill,split,kill-at-voted.")] = "",
+    random_faults: Annotated[int, _fault("How many to draw after those.", min=0)] = 0,
+    seed: Annotated[int, _fault("Decides kinds, victims and delays.")] = 0,
+    schedule: Annotated[str, _fault("auto, flat, nested or direct.")] = "auto",
+    values: Annotated[float, _fault("In each gradient.", min=1)] = 1e5,
+    compute: Annotated[float, _fault("Mean seconds between steps.", min=0)] = 0.02,
     # --signals and --forks gain faults inside and between calls; how many more bugs they find was
     # not measured. Off since they disturb the timing of the other faults. Give them after a change
     # to calls or to what a child inherits. See journal/interrupts.md and
     # journal/forked-children.md.
-    signals: Annotated[
-        float, typer.Option(min=0, help="A second, that interrupt calls.", rich_help_panel=_FAULTS)
-    ] = 0.0,
-    forks: Annotated[
-        float, typer.Option(min=0, help="A second, by each worker.", rich_help_panel=_FAULTS)
-    ] = 0.0,
+    signals: Annotated[float, _fault("A second, that interrupt calls.", min=0)] = 0.0,
+    forks: Annotated[float, _fault("A second, by each worker.", min=0)] = 0.0,
     allowance: options.Allowance = 0.0,
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
@@ -69,7 +53,7 @@ def lab(
         from ringsum.lab.faults import nemesis
         from ringsum.lab.faults.scene import RecordedJob
 
-        job = RecordedJob(workers, store, topology, schedule, int(values), compute)
+        job = RecordedJob(workers, store, topology, schedule, values=values, compute=compute)
         job = replace(job, signals=signals, forks=forks)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))

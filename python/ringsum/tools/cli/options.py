@@ -1,6 +1,6 @@
 """Options that several subcommands share."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -9,7 +9,9 @@ from ringsum.core.names import expand
 from ringsum.lab import Queue, StoreKind, parse_rate
 from ringsum.tools.watch import Observer
 
-_NETWORK = "The lab's network"
+
+def _network(words: str, *names: str, **more: Any) -> Any:
+    return typer.Option(*names, help=words, rich_help_panel="The lab's network", **more)
 
 
 def _rate(text: str) -> float:
@@ -62,31 +64,12 @@ Allowance = Annotated[
     float,
     typer.Option(min=0, help="Seconds by which a recovery may pass its bound, on a busy machine."),
 ]
-Loss = Annotated[
-    float,
-    typer.Option(
-        min=0,
-        max=1,
-        help="The share of packets that is lost, such as 0.01.",
-        rich_help_panel=_NETWORK,
-    ),
-]
+Loss = Annotated[float, _network("The share of packets that is lost, such as 0.01.", min=0, max=1)]
+_RATE = {"parser": _rate, "metavar": "RATE"}
 Rate = Annotated[
-    float | None,
-    typer.Option(
-        "--rate",
-        parser=_rate,
-        metavar="RATE",
-        help="Of each worker's link, each way, such as 100mbit or 10gbit.",
-        rich_help_panel=_NETWORK,
-    ),
+    float | None, _network("Of each worker's link, each way, such as 10gbit.", "--rate", **_RATE)
 ]
-SlowLink = Annotated[
-    float | None,
-    typer.Option(
-        parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
-    ),
-]
+SlowLink = Annotated[float | None, _network("Of the last worker's link.", **_RATE)]
 LineRate = Annotated[
     float | None,
     typer.Option(parser=_rate, metavar="RATE", help="Into and out of each hall, such as 40gbit."),
@@ -95,18 +78,10 @@ StateBytes = Annotated[
     float | None,
     typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
 ]
-RackSize = Annotated[int, typer.Option(min=1, help="Workers in a rack.", rich_help_panel=_NETWORK)]
-Oversubscription = Annotated[
-    float,
-    typer.Option(min=1, help="A rack's links together, over its uplink.", rich_help_panel=_NETWORK),
-]
-HostQueue = Annotated[
-    Queue,
-    typer.Option(help="Whether urgent packets pass a host's own data.", rich_help_panel=_NETWORK),
-]
-Mtu = Annotated[
-    int, typer.Option(min=576, max=65535, help="The largest packet.", rich_help_panel=_NETWORK)
-]
+RackSize = Annotated[int, _network("Workers in a rack.", min=1)]
+Oversubscription = Annotated[float, _network("A rack's links together, over its uplink.", min=1)]
+HostQueue = Annotated[Queue, _network("Whether urgent packets pass a host's own data.")]
+Mtu = Annotated[int, _network("The largest packet.", min=576, max=65535)]
 
 
 def host_names(names: str, option: str) -> list[str]:

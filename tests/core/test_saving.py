@@ -481,7 +481,7 @@ def test_workers_that_name_different_paths_are_all_told_and_nothing_is_written(j
     assert contents(out) == {}
 
 
-@pytest.mark.parametrize("then", ["nothing", "another save", "the script's word"])
+@pytest.mark.parametrize("then", ["nothing", "another save"])
 def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, out, then):
     _, groups = start(job)
 
@@ -492,8 +492,6 @@ def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, out, 
     assert all(job.errors(groups, lambda group: save(group, refuse(errno.ENOSPC))))
     if then == "another save":
         job.each(groups, lambda group: save(group, file_of("2")))
-    elif then == "the script's word":
-        job.each(groups, lambda group: group.declare_result())
     errors = job.errors(groups, lambda group: group.finish())
     assert [isinstance(each, Unfinished) for each in errors] == [then == "nothing"] * 3
 

@@ -17,7 +17,6 @@ from numpy.typing import ArrayLike, NDArray
 from ringsum.core.awaiting import Check, is_confirmable
 from ringsum.core.calls import Calls
 from ringsum.core.errors import Error, SaveFailed, Unfinished
-from ringsum.core.launchers import rank_in
 from ringsum.core.ring import Ring
 from ringsum.core.saving import PathLike, Saved, Writer, local_path, local_paths
 
@@ -39,9 +38,6 @@ class Collectives:
         timeout: Seconds for which a call waits for a live worker, before that one counts as lost.
     """
 
-    joined_late = False
-    """In lockstep all workers start together."""
-
     def __init__(self, ring: Ring | Calls | None = None, *, timeout: float = TIMEOUT) -> None:
         if ring is None:
             raise Error("call ring = ringsum.join(..., lockstep=True), and then Collectives(ring)")
@@ -58,16 +54,6 @@ class Collectives:
         if self.is_leader:
             self.writer.lead(self.calls.announce_save)
         self._lost_result: str | None = None
-
-    @property
-    def leader_rank(self) -> int:
-        """For `src=` and the like."""
-        if rank_in(self.leader) != 0:
-            raise Error(
-                f"{self.name} cannot tell the leader's rank from its name; leave the workers their "
-                "default names, or use collectives.broadcast(values)"
-            )
-        return 0
 
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
         """Waits for all the workers, and returns their names."""
@@ -164,10 +150,6 @@ class Collectives:
         self._gather("finish()", bytes, bytes)
         if self._lost_result is not None:
             raise Unfinished(f"{self.name}: the job's result, {self._lost_result}, was not saved")
-
-    def declare_result(self) -> None:
-        """Says that the job's result is safe, though its save failed."""
-        self._lost_result = None
 
     def _gather(
         self,

@@ -8,7 +8,7 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from ringsum.torch.backend import joined_late
+from ringsum.torch import backend as backend
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.data.evaluation import EvalLoader
 from ringsum.torch.data.loader import Loader
@@ -44,5 +44,4 @@ __all__ = [
     "Stream",
     "Unsupported",
     "ddp_hook",
-    "joined_late",
 ]

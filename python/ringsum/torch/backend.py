@@ -21,7 +21,7 @@ from ringsum.torch.errors import Unsupported
 from ringsum.torch.group import NAME, Group
 from ringsum.torch.meeting import SecretStore, is_confined_to_loopback, signed, verified
 
-__all__ = ["NAME", "Group", "init", "joined_late", "place"]
+__all__ = ["NAME", "Group", "init", "place"]
 
 NO_ADDRESS = "unused.invalid"
 """A MASTER_ADDR for a framework that demands one, where the job has none."""
@@ -61,11 +61,6 @@ def place() -> dict[str, Any]:
     if not isinstance(world, Group):
         return {}
     return {"rank": world.rank(), "workers": world.size(), "job": world.job}
-
-
-def joined_late() -> bool:
-    """Always false, since in lockstep all workers start together, and each loads the checkpoint."""
-    return False
 
 
 def _create(group: Any, _options: object) -> Group:

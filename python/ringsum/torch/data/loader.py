@@ -91,10 +91,6 @@ class Loader:
         sampler: The DataLoader's, as is `batch_sampler`. Its `state_dict()` is this loader's.
     """
 
-    postponed: Sequence[int] = []
-    dropped: Sequence[int] = []
-    """In lockstep no sample is put off or dropped."""
-
     def __init__(
         self,
         model: nn.Module,

@@ -35,7 +35,7 @@ class RecordedJob(workload.Load):
     topology: Topology | None = field(default_factory=Topology)
     """None runs the job on loopback, where no link can be cut."""
     schedule: str = "auto"
-    compute: float = 0.02
+    compute: float = field(default=0.02, kw_only=True)
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0

@@ -5,7 +5,7 @@ import math
 import os
 import socket
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields
 from typing import Any, cast
 
 from ringsum.core import launchers
@@ -28,6 +28,57 @@ _FEWEST_THAT_SKIP_UNASKED = 34
 """A smaller job's script may count on every worker, as when rank 0 evaluates and then saves."""
 
 
+def _wait(value: str | float) -> float | None:
+    if value == "auto":
+        return None
+    if not float(value) >= 0:
+        raise ValueError("it must be a number of seconds, inf or auto")
+    return float(value)
+
+
+def _whole(value: str | float) -> int:
+    if not float(value).is_integer():
+        raise ValueError("it must be a whole number")
+    return int(float(value))
+
+
+def _count(value: str | float) -> int:
+    if not 0 <= _whole(value) < launchers.GENERATIONS:
+        raise ValueError("it must be from 0 up, and have at most 12 digits")
+    return _whole(value)
+
+
+def _switch(value: object) -> bool:
+    word = str(value).strip().lower()
+    if word not in _YES + _NO:
+        raise ValueError("it must be 1 or 0")
+    return word in _YES
+
+
+def _record(place: str | os.PathLike[str] | bool) -> str | None:
+    word = str(place).strip().lower()
+    if word in _YES:
+        raise ValueError("give the folder or the URL that is to hold it")
+    return None if word in _NO else os.fspath(cast(str, place))
+
+
+def _folder(path: str | os.PathLike[str]) -> str:
+    if is_url(path):
+        raise ValueError("it must be a folder of this machine, and not a URL")
+    return os.path.abspath(os.path.expanduser(path))
+
+
+def _positive(value: str | float) -> float:
+    if not float(value) > 0:
+        raise ValueError("it must be above zero")
+    return float(value)
+
+
+def _by(parse: Callable[[Any], Any], default: object = None) -> Any:
+    """A setting that depends on no other."""
+    return field(metadata={"parse": parse, "default": default})
+
+
 @dataclass(frozen=True, kw_only=True)
 class Settings:
     """All that a worker is told, as `join` documents it."""
@@ -39,37 +90,37 @@ class Settings:
     """The script's, the launcher's, or that of a name like w3."""
     workers: int
     host: str
-    rack: str
+    rack: str = _by(str, "")
     bits: int
     compression: float | None
     """What chose `bits`, unless the caller did."""
-    schedule: str
+    schedule: str = _by(str, "auto")
     min_workers: int | None
     """None for a majority, which follows the job's size."""
     heartbeat_timeout: float
-    step_timeout: float
+    step_timeout: float = _by(_positive, 600.0)
     straggler_wait: float | None
     """None for `auto`."""
-    state_dir: str | None
-    threads: int | None
-    join_timeout: float
-    write_off_after: float
-    history: int | None
-    secret: str | None
-    listen: str | None
-    advertise: str | None
+    state_dir: str | None = _by(_folder)
+    threads: int | None = _by(lambda value: _whole(_positive(value)))
+    join_timeout: float = _by(_positive, 300.0)
+    write_off_after: float = _by(_positive, 600.0)
+    history: int | None = _by(_count)
+    secret: str | None = _by(str)
+    listen: str | None = _by(socket_address)
+    advertise: str | None = _by(socket_address)
     tuning: list[tuple[str, str]]
     shares_model: bool
-    stateless: bool
+    stateless: bool = _by(_switch, False)
     same_start: bool
     repeats_work: bool
     lockstep: bool
     patience: float
-    exit_on_loss: bool
-    record: str | None
+    exit_on_loss: bool = _by(_switch, True)
+    record: str | None = _by(_record)
     start: launchers.Start
     start_id: int
-    rejoin: bool
+    rejoin: bool = _by(_switch, False)
 
     def __post_init__(self) -> None:
         if self.min_workers is not None and not 1 <= self.min_workers <= self.workers:
@@ -78,18 +129,6 @@ class Settings:
             )
         if self.bits not in WIDTHS:
             raise SettingError(f"bits is {self.bits}, and must be from 1 to 8, or 32")
-        for key in (
-            "patience",
-            "heartbeat_timeout",
-            "step_timeout",
-            "join_timeout",
-            "write_off_after",
-            "threads",
-        ):
-            if (value := getattr(self, key)) is not None and not value > 0:
-                raise SettingError(f"{key} is {value}, and must be above zero")
-        if self.history is not None and self.history < 0:
-            raise SettingError(f"history is {self.history}, and must not be negative")
         if self.same_start and not self.shares_model:
             raise SettingError("same_start needs state, or save_state and load_state")
 
@@ -138,7 +177,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     workers = required("workers", _whole, place.workers)
     bits, compression = resolve_width(given)
     lockstep = bool(given.get("lockstep"))  # Only the script knows whether it applies every step.
-    patience = setting("patience", float, 60.0)
+    patience = setting("patience", _positive, 60.0)
     min_workers: int | None
     if lockstep:
         min_workers, straggler_wait, heartbeat = workers, math.inf, min(3.0, patience / 2)
@@ -154,40 +193,26 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         heartbeat = 3.0
     start = launchers.start(setting("generation", _count, 0), lockstep=lockstep)
     return Settings(
+        **{it.name: setting(it.name, **it.metadata) for it in fields(Settings) if it.metadata},
         coordinator=coordinator,
         job=setting("job", str, launchers.job_name(workers)),
         name=place.name or required("name", str),
         rank=place.rank,
         workers=workers,
         host=setting("host", str, socket.gethostname()),
-        rack=setting("rack", str, ""),
         bits=bits,
         compression=compression,
-        schedule=setting("schedule", str, "auto"),
         min_workers=min_workers,
-        heartbeat_timeout=setting("heartbeat_timeout", float, heartbeat),
+        heartbeat_timeout=setting("heartbeat_timeout", _positive, heartbeat),
         straggler_wait=straggler_wait,
-        step_timeout=setting("step_timeout", float, 600.0),
-        state_dir=setting("state_dir", _folder),
-        threads=setting("threads", _whole),
-        join_timeout=setting("join_timeout", float, 300.0),
-        write_off_after=setting("write_off_after", float, 600.0),
-        history=setting("history", _whole, None),
-        secret=setting("secret", str),
-        listen=setting("listen", socket_address),
-        advertise=setting("advertise", socket_address),
         tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
         shares_model=shares_model,
-        stateless=setting("stateless", _switch, False),
         same_start=given.get("same_start", False),
         repeats_work=bool(given.get("repeats_work")),
         lockstep=lockstep,
         patience=patience,
-        exit_on_loss=setting("exit_on_loss", _switch, True),
-        record=setting("record", _record),
         start=start,
         start_id=launchers.start_id(start, workers, lockstep=lockstep),
-        rejoin=setting("rejoin", _switch, False),
     )
 
 
@@ -217,43 +242,3 @@ def _warn_of_gpu_codec() -> None:
             "so the CPU compresses the gradients. Unset it, and see docs/gpu.md",
             word,
         )
-
-
-def _wait(value: str | float) -> float | None:
-    if value == "auto":
-        return None
-    if not float(value) >= 0:
-        raise ValueError("it must be a number of seconds, inf or auto")
-    return float(value)
-
-
-def _whole(value: str | float) -> int:
-    if not float(value).is_integer():
-        raise ValueError("it must be a whole number")
-    return int(float(value))
-
-
-def _count(value: str | float) -> int:
-    if not 0 <= _whole(value) < launchers.GENERATIONS:
-        raise ValueError("it must be from 0 up, and have at most 12 digits")
-    return _whole(value)
-
-
-def _switch(value: object) -> bool:
-    word = str(value).strip().lower()
-    if word not in _YES + _NO:
-        raise ValueError("it must be 1 or 0")
-    return word in _YES
-
-
-def _record(place: str | os.PathLike[str] | bool) -> str | None:
-    word = str(place).strip().lower()
-    if word in _YES:
-        raise ValueError("give the folder or the URL that is to hold it")
-    return None if word in _NO else os.fspath(cast(str, place))
-
-
-def _folder(path: str | os.PathLike[str]) -> str:
-    if is_url(path):
-        raise ValueError("it must be a folder of this machine, and not a URL")
-    return os.path.abspath(os.path.expanduser(path))

@@ -48,3 +48,41 @@ So 15,000 lines are `Job` on single GPUs, its checkpoints, `join` and the launch
 
 The cheapest real saving, at a release that may break scripts, is about 250 lines of `Loader`: those for a script that counts its own epochs, cycles its loader, or takes its batches ahead.
 Demanding `loader.epochs()` and one pass for each batch would also remove one of [the remaining inferences](what-is-still-inferred.md).
+
+## A second search, at 45,000 lines
+
+The aim was to remove 1,600 lines or more, and keep every documented behaviour. **It is missed: 397 were deleted, and none was moved.** This time nearly all of the package was read, and not only searched.
+The counts are by `git show --shortstat -- python`.
+
+| change | lines |
+|---|--:|
+| `ringsum run -n` and `--hosts` restart workers by the same `Crew`. A local job's store runs inside the launcher, which no longer uses the lab. | -2 |
+| A fleet's benchmark merges its reports by ringsum's own collectives. Its listener, handshake, tree and encoding are gone. | -194 |
+| The supervisor relays a replica's lines as it does any other process's. | -36 |
+| The fault workload declares its options once, and its intruder asks the store for an address. | -80 |
+| One rule counts both of a step's warnings. | -42 |
+| Names that only the guides of 0.1.0 had, and that returned constants, are gone. | -28 |
+| Each setting is declared once, with its parser and default. | -15 |
+
+**`-n` as one agent with a local roster was tried, and dropped.** It failed 22 of the 64 tests of the local launcher's endings and restarts: exit codes, messages, the second signal, a stranded rendezvous and the time to restart.
+An agent must doubt that it sees the whole job, and a local launcher knows. Each difference would have been a special case in the agent. So the two share `Crew`, and `launch/local.py` is the 58 lines that differ.
+That removes a second driver and a dependency, but no lines. `ringsum run --store etcd` went with the lab, and is refused with its upgrade step.
+
+These looked like two mechanisms for one purpose, and are not.
+
+| pair | why both stay |
+|---|---|
+| `core/saving.py` and `checkpoints/` | One worker replaces a name that the script chose, on a file system. All workers write parts of a `Job`'s checkpoint, also to an object store, which cannot rename. |
+| `torch/data/` and `job/data.py` | A `Loader` follows the script's own sampler in lockstep. A `Job` deals batches itself, to workers that come and go. |
+| Each framework's place in an epoch | They already share `integrations/passes.py`. The rest is where each framework keeps its counts. |
+| Several digests of a batch | Two are in users' checkpoints, so their bits cannot change. |
+| A local benchmark's socket, and a fleet's collectives | A second ring in each local worker would disturb what is measured. |
+
+More lines cost a documented behaviour. These sizes are estimates from reading.
+
+| without | lines, about | who loses |
+|---|--:|---|
+| The search for missing shards in a replica's save | 150 | A function that saves one process's shards is noticed only by its own `check=`. |
+| The labels that tell which kept saves a later run has outgrown | 110 | Each restart keeps a file until `RINGSUM_KEEP_REPLACED` is set. |
+| A `Loader` whose script counts its own epochs | 250 | Such a script must use `loader.epochs()`. |
+| The roll call for agents of earlier releases | 55 | A launch may start beside an old one that still runs. |

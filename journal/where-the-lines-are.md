@@ -82,7 +82,6 @@ More lines cost a documented behaviour. These sizes are estimates from reading.
 
 | without | lines, about | who loses |
 |---|--:|---|
-| The search for missing shards in a replica's save | 150 | A function that saves one process's shards is noticed only by its own `check=`. |
 | The labels that tell which kept saves a later run has outgrown | 110 | Each restart keeps a file until `RINGSUM_KEEP_REPLACED` is set. |
 | A `Loader` whose script counts its own epochs | 250 | Such a script must use `loader.epochs()`. |
 | The roll call for agents of earlier releases | 55 | A launch may start beside an old one that still runs. |

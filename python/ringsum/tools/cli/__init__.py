@@ -83,7 +83,7 @@ def main() -> None:
             signal.signal(number, _unwind)
     try:
         app(prog_name="ringsum")
-    except Error as error:
+    except (Error, OSError) as error:
         sys.exit(f"ringsum: {error}")
 
 

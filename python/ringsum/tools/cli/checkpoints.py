@@ -1,21 +1,20 @@
 """`ringsum checkpoints`, `rollback`, `fork` and `export`: a job's folder, from outside the job."""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from enum import Enum
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
+from ringsum.checkpoints import Folder, forking
+from ringsum.checkpoints.errors import Thinned
+from ringsum.checkpoints.stock import Stock
 from ringsum.core.errors import Error
 from ringsum.core.files import is_url, put_in_place
-
-if TYPE_CHECKING:
-    from ringsum.checkpoints import Folder
-    from ringsum.tools.export import Part
+from ringsum.tools.export import Part
 
 Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
@@ -31,17 +30,15 @@ class Floats(str, Enum):
 
 def checkpoints(location: Location) -> None:
     """List a job's checkpoints: ringsum checkpoints exp"""
-    from ringsum.checkpoints.stock import Stock
-
-    with _opened(location) as folder:
-        newest, stock = folder.find(), Stock(folder.storage, folder.log)
-        typer.echo(f"{'step':>9} {'MB':>9}  folder")
-        for each in folder.checkpoints():
-            remarks = [*each.tags, *["(set aside)"] * each.is_set_aside]
-            remarks += ["(a launch resumes here)"] * (each.name == newest.name)
-            remarks += ["(files are missing)"] * (not stock.has_all_files(each))
-            line = f"{each.step:9} {each.nbytes / 1e6:9.1f}  {each.name:34} {' '.join(remarks)}"
-            typer.echo(line.rstrip())
+    folder = Folder(location)
+    newest, stock = folder.find(), Stock(folder.storage, folder.log)
+    typer.echo(f"{'step':>9} {'MB':>9}  folder")
+    for each in folder.checkpoints():
+        remarks = [*each.tags, *["(set aside)"] * each.is_set_aside]
+        remarks += ["(a launch resumes here)"] * (each.name == newest.name)
+        remarks += ["(files are missing)"] * (not stock.has_all_files(each))
+        line = f"{each.step:9} {each.nbytes / 1e6:9.1f}  {each.name:34} {' '.join(remarks)}"
+        typer.echo(line.rstrip())
 
 
 def rollback(
@@ -55,8 +52,7 @@ def rollback(
 
     Nothing is deleted. Later checkpoints are set aside, and another rollback can return to them.
     """
-    with _opened(location) as folder:
-        target = folder.rollback(step, skip_batches)
+    target = Folder(location).rollback(step, skip_batches)
     skip = f", and pass over {skip_batches} batches" if skip_batches else ""
     typer.echo(f"The next launch will resume from step {target.step}{skip}.")
 
@@ -67,10 +63,7 @@ def fork(
     step: Which = None,
 ) -> None:
     """Start a new job from a checkpoint's state and place in the data: ringsum fork exp exp2"""
-    from ringsum.checkpoints import forking
-
-    with _opened(location) as folder, _opened(new) as target:
-        copy = forking.fork(folder, step, target)
+    copy = forking.fork(Folder(location), step, Folder(new))
     typer.echo(f"A launch in {new} will go on from step {copy.step} of {location}.")
 
 
@@ -90,15 +83,15 @@ def export(
     if output.endswith("/") or path.is_dir():
         raise Error(f"{output} is a folder. Name a file, such as {path / 'model.safetensors'}")
     _check_new(path)
-    with _opened(location) as folder:
-        folder.find(step)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".export-", dir=path.parent) as drafts:
-            found, is_flat = _read(folder, step, part), path.suffix == ".safetensors"
-            write = found.write_safetensors if is_flat else found.write_state_dict
-            write(draft := Path(drafts, "model"), dtype and dtype.value)
-            _check_new(path)
-            put_in_place(draft, path)
+    folder = Folder(location)
+    folder.find(step)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(prefix=".export-", dir=path.parent) as drafts:
+        found, is_flat = _read(folder, step, part), path.suffix == ".safetensors"
+        write = found.write_safetensors if is_flat else found.write_state_dict
+        write(draft := Path(drafts, "model"), dtype and dtype.value)
+        _check_new(path)
+        put_in_place(draft, path)
     if is_flat and found.others:
         names = ", ".join([*found.others][:8])
         typer.echo(f"Only in its metadata, since they are no tensors: {names}", err=True)
@@ -116,20 +109,7 @@ def _check_new(path: Path) -> None:
         raise Error(f"{path} exists. Remove it, or give another name")
 
 
-def _read(folder: "Folder", which: str | None, part: str) -> "Part":
-    from ringsum.checkpoints.errors import Thinned
-    from ringsum.tools.export import Part
-
+def _read(folder: Folder, which: str | None, part: str) -> Part:
     with suppress(Thinned):
         return Part(folder, folder.find(which), part)
     return Part(folder, folder.find(which), part)
-
-
-@contextmanager
-def _opened(location: str) -> Iterator["Folder"]:
-    from ringsum.checkpoints import Folder
-
-    try:
-        yield Folder(location)
-    except OSError as error:
-        raise Error(str(error)) from None

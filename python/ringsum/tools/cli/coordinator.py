@@ -52,7 +52,7 @@ def init(
     """
     try:
         _core.Store(coordinator, os.environ.get("RINGSUM_SECRET", "")).init()
-    except (OSError, ValueError) as error:
+    except ValueError as error:
         raise Error(str(error)) from None
     typer.echo(f"jobs now start at once on {coordinator}")
 

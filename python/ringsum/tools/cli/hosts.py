@@ -187,11 +187,7 @@ def _running(board: Board) -> Roster:
 
 
 def _roster(board: Board) -> Roster:
-    try:
-        roster = board.roster()
-    except (ConnectionError, PermissionError) as error:
-        raise Error(str(error)) from None
-    if not roster:
+    if not (roster := board.roster()):
         raise Error(
             f"{board.url} knows no agent of job {board.job}. Check its name and RINGSUM_SECRET. "
             "Only a job that `ringsum run --hosts` has started has agents"

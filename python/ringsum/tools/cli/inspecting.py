@@ -54,10 +54,7 @@ def trace(
             events += for_perfetto(process, name, ((Event(*it), {}) for it in answers[name]["Ok"]))
     if not events:
         raise Error("no worker has given its timeline. `ringsum stacks` shows where they are")
-    try:
-        output.expanduser().write_text(json.dumps({"traceEvents": events}))
-    except OSError as error:
-        raise Error(str(error)) from None
+    output.expanduser().write_text(json.dumps({"traceEvents": events}))
     typer.echo(f"{output} has {steps} steps. Open it at https://ui.perfetto.dev")
 
 

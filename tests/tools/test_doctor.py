@@ -173,6 +173,6 @@ def test_an_etcd_that_answers_but_is_over_its_quota_fails() -> None:
 
 
 def test_an_address_on_another_card_than_the_stores_is_not_vouched_for(monkeypatch) -> None:
-    monkeypatch.setattr(network, "_card_of", {"10.0.0.2": "eth0", "172.17.0.1": "docker0"}.get)
+    monkeypatch.setattr(network, "card_of", {"10.0.0.2": "eth0", "172.17.0.1": "docker0"}.get)
     check = network._address("10.0.0.2", "172.17.0.1", "172.17.0.1")
     assert check.grade is Grade.UNCHECKED and "172.17.0.1, on docker0" in check.found

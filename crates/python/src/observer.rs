@@ -32,6 +32,7 @@ impl Observer {
         })
     }
 
+    /// The address that routes to the store. Raises ConnectionError if there is none.
     fn local_ip(&self, py: Python<'_>) -> PyResult<String> {
         let ip = py.detach(|| self.runtime.block_on(self.observer.local_ip()));
         Ok(ip.map_err(to_python)?.to_string())
@@ -98,10 +99,12 @@ impl Observer {
         serde_json::to_string(&spans.map_err(to_python)?).map_err(invalid)
     }
 
+    /// What the last look found, and its fix, if etcd is filling up or serves no metrics.
     fn store_warning(&self) -> Option<(String, &'static str)> {
         self.observer.store_warning()
     }
 
+    /// Of one empty key, which no worker reads. Raises OSError if it fails.
     fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {
         py.detach(|| self.runtime.block_on(self.observer.try_a_write())).map_err(to_python)
     }

@@ -17,6 +17,19 @@ def socket_address(text: str | int) -> str:
     return f"[{ip}]:{int(port)}" if ":" in ip else f"{ip}:{int(port)}"
 
 
+def named_ip(text: str | None) -> str | None:
+    """The IP address in that text, unless it leaves that open."""
+    ip = text and socket_address(text).rpartition(":")[0].strip("[]")
+    return ip if ip and not ipaddress.ip_address(ip).is_unspecified else None
+
+
+def card_of(ip: str) -> str | None:
+    if is_loopback(ip):
+        return "lo"
+    cards = psutil.net_if_addrs()
+    return next((card for card in cards if any(a.address == ip for a in cards[card])), None)
+
+
 def later_port(address: str | None, count: int) -> str | None:
     """For a process's further rings, since a port that is named is for its first model's."""
     if address is None:

@@ -5,10 +5,8 @@ import socket
 from ipaddress import ip_address
 from urllib.parse import urlsplit
 
-import psutil
-
 from ringsum import _core
-from ringsum.core.addresses import socket_address
+from ringsum.core.addresses import card_of, named_ip
 from ringsum.core.errors import SettingError
 from ringsum.launch.board import Board
 from ringsum.launch.replica import reserve_a_port
@@ -19,13 +17,11 @@ class MeetingPlace:
 
     def __init__(self, board: Board) -> None:
         self._board = board
-        self._ip = ""
-        if told := os.environ.get("RINGSUM_ADVERTISE") or os.environ.get("RINGSUM_LISTEN"):
-            try:
-                ip = socket_address(told).rpartition(":")[0].strip("[]")
-            except ValueError as error:
-                raise SettingError(f"this host's address cannot be {told!r}: {error}") from None
-            self._ip = "" if ip_address(ip).is_unspecified else ip
+        told = os.environ.get("RINGSUM_ADVERTISE") or os.environ.get("RINGSUM_LISTEN")
+        try:
+            self._ip = named_ip(told) or ""
+        except ValueError as error:
+            raise SettingError(f"this host's address cannot be {told!r}: {error}") from None
         self._ports: list[socket.socket] = []
 
     def find(self) -> None:
@@ -46,10 +42,7 @@ class MeetingPlace:
         if ip_address(ip).is_loopback and not ip_address(self._ip).is_loopback:
             # That host runs the store too, and Debian leads a machine's own name to loopback.
             ip = urlsplit(self._board.url.split(",")[0]).hostname or ip
-        for card, addresses in psutil.net_if_addrs().items():
-            if any(each.address == self._ip for each in addresses):
-                return meeting_at(ip, port, os.environ.get("GLOO_SOCKET_IFNAME", card))
-        return meeting_at(ip, port)
+        return meeting_at(ip, port, os.environ.get("GLOO_SOCKET_IFNAME", card_of(self._ip) or ""))
 
     def _reserve_a_port(self) -> None:
         self._ports = [*self._ports[-1:], reserve_a_port("::" if ":" in self._ip else "")]

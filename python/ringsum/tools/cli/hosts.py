@@ -89,7 +89,7 @@ def _standing(agent: str, report: Report | None, roster: Roster) -> tuple[str, s
 
 
 def _say_gone(board: Board, observer: Observer, hosts: list[str]) -> None:
-    is_done, words = observer.say_gone(hosts, _GONE_SECONDS)
+    is_done, words = observer.native.say_gone([], hosts, _GONE_SECONDS)
     if not is_done:
         raise Error(f"job {board.job} cannot go on without {some_of(hosts)}: {words}")
     while roster := board.roster():  # An agent that was only stalled must not come back.

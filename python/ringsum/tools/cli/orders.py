@@ -79,7 +79,7 @@ def _order(what: str, observer: Observer, timeout: float) -> None:
     if seen.state is State.BLOCKED:
         typer.echo(f"waiting, since {seen.trouble}", err=True)
     while (left := deadline - time.monotonic()) > 0:
-        if answer := observer.order(number, what, left, _SECONDS_FOR_A_RESTART):
+        if answer := observer.native.order(number, what, left, _SECONDS_FOR_A_RESTART):
             is_done, text = answer
             if not is_done:
                 raise Error(f"cannot {what} job '{job}': {text}")

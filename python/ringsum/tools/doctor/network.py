@@ -8,7 +8,7 @@ from ipaddress import ip_address
 import psutil
 
 from ringsum import _core
-from ringsum.core.addresses import socket_address
+from ringsum.core.addresses import card_of, named_ip, socket_address
 from ringsum.tools.doctor.check import Check, Grade
 from ringsum.tools.watch import Cause, Observer, State, Status
 
@@ -22,9 +22,9 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         return
     is_local = False
     try:
-        routed = observer.local_ip()
-        listen = _setting("LISTEN") or routed
-        advertised = _setting("ADVERTISE") or listen
+        routed = observer.native.local_ip()
+        listen = named_ip(os.environ.get("RINGSUM_LISTEN")) or routed
+        advertised = named_ip(os.environ.get("RINGSUM_ADVERTISE")) or listen
     except (OSError, ValueError) as error:
         fix = "Check the host names in RINGSUM_COORDINATOR, RINGSUM_LISTEN and RINGSUM_ADVERTISE."
         yield Check("address", Grade.FAILED, str(error), fix)
@@ -32,41 +32,26 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         is_local = all(ip_address(ip).is_loopback for ip in (routed, listen, advertised))
         address = _address(routed, listen, advertised)
         yield address if address.grade is Grade.FAILED else _taken_port() or address
-        yield _link(_card_of(advertised) or _card_of(routed), values)
+        yield _link(card_of(advertised) or card_of(routed), values)
     status = observer.look()
     yield _store(observer, status)
     yield _secret(status, is_local)
     yield _peers(status)
 
 
-def _setting(key: str) -> str | None:
-    """The IP address that this variable names, unless it leaves that open."""
-    if not (text := os.environ.get(f"RINGSUM_{key}")):
-        return None
-    ip = socket_address(text).rpartition(":")[0].strip("[]")
-    return None if ip_address(ip).is_unspecified else ip
-
-
-def _card_of(ip: str) -> str | None:
-    if ip_address(ip).is_loopback:
-        return "lo"
-    cards = psutil.net_if_addrs()
-    return next((card for card in cards if any(a.address == ip for a in cards[card])), None)
-
-
 def _address(routed: str, listen: str, advertised: str) -> Check:
-    route = f"the route to the store is from {routed}, on {_card_of(routed)}"
-    if not _card_of(listen):
+    route = f"the route to the store is from {routed}, on {card_of(routed)}"
+    if not card_of(listen):
         found = f"no card of this machine has {listen}; {route}"
         return Check("address", Grade.FAILED, found, "Correct RINGSUM_LISTEN, or unset it.")
     if ip_address(advertised).is_loopback and not ip_address(routed).is_loopback:
         found = f"other machines cannot dial {advertised}; {route}"
         return Check("address", Grade.FAILED, found, "Unset RINGSUM_LISTEN and RINGSUM_ADVERTISE.")
-    if not (card := _card_of(advertised)):
+    if not (card := card_of(advertised)):
         found = f"others will dial {advertised}, which no card of this machine has; {route}"
         fix = "Unless that address is forwarded here, correct RINGSUM_ADVERTISE or unset it."
         return Check("address", Grade.WARNING, found, fix)
-    if card != _card_of(routed) and not ip_address(routed).is_loopback:
+    if card != card_of(routed) and not ip_address(routed).is_loopback:
         found = f"others will dial {advertised}, on {card}, but {route}"
         fix = "To see whether they can, run this with --rehearse on all the workers at once."
         return Check("address", Grade.UNCHECKED, found, fix)
@@ -112,11 +97,11 @@ def _store(observer: Observer, status: Status) -> Check:
         return Check("store", Grade.FAILED, finding.text, finding.fix)
     if status.coordinator.startswith("etcd") and not status.finding(Cause.SECRET):
         try:
-            observer._try_a_write()
+            observer.native.try_a_write()
         except (OSError, ValueError) as error:
             fix = "See `etcdctl alarm list`, and whether this user may write."
             return Check("store", Grade.FAILED, f"it answers, but took no write: {error}", fix)
-    if warning := observer.store_warning():
+    if warning := observer.native.store_warning():
         return Check("store", Grade.WARNING, *warning)
     return Check("store", Grade.OK, f"{status.coordinator} answers")
 

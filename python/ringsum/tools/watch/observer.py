@@ -35,41 +35,22 @@ class Observer:
         self.coordinator = coordinator
         self.job = job
         self.secret = secret or os.environ.get("RINGSUM_SECRET")
-        self._core = _core.Observer(coordinator, job, self.secret)
+        self.native = _core.Observer(coordinator, job, self.secret)
+        """For the orders and questions whose answers need no reading."""
         self._next_survey = 0.0
         self._flows: list[racks.Flow] = []
 
-    def local_ip(self) -> str:
-        """The address that routes to the store. Raises ConnectionError if there is none."""
-        return self._core.local_ip()
-
-    def _try_a_write(self) -> None:
-        """Of one empty key, which no worker reads. Raises OSError if it fails."""
-        self._core.try_a_write()
-
-    def store_warning(self) -> tuple[str, str] | None:
-        """What the last look found, and its fix, if etcd is filling up or serves no metrics."""
-        return self._core.store_warning()
-
-    def order(self, id: int, what: str, limit: float, patience: float) -> tuple[bool, str] | None:
-        """Whether it was done, and the job's words. None at `limit`, or `patience` of silence."""
-        return self._core.order(id, what, limit, patience)
-
-    def say_gone(self, hosts: list[str], limit: float) -> tuple[bool, str]:
-        """Has the ring take those hosts for dead. Returns whether it has gone on, and its words."""
-        return self._core.say_gone([], hosts, limit)
-
     def stacks(self, workers: list[str]) -> dict[str, dict[str, Any]]:
         """For those workers or all, `{"Ok": text}` or `{"Err": why}`."""
-        return dict(json.loads(self._core.stacks(workers)))
+        return dict(json.loads(self.native.stacks(workers)))
 
     def trace(self, rounds: int, in_full: list[str], limit: float) -> dict[str, dict[str, Any]]:
         """For each member, `{"Ok": events}` or `{"Err": why}`."""
-        return dict(json.loads(self._core.trace(rounds, in_full, limit)))
+        return dict(json.loads(self.native.trace(rounds, in_full, limit)))
 
     def look(self) -> Status:
         try:
-            seen = json.loads(self._core.look())
+            seen = json.loads(self.native.look())
         except (ConnectionError, PermissionError) as error:
             return self._status(State.UNREACHABLE, [findings.of_store(error)])
         if seen["rendezvous"]:
@@ -98,7 +79,7 @@ class Observer:
         if time.monotonic() >= self._next_survey:
             self._next_survey = time.monotonic() + _SURVEY_EVERY_SECONDS
             with suppress(ConnectionError, PermissionError):
-                self._flows = [racks.Flow(**each) for each in json.loads(self._core.survey())]
+                self._flows = [racks.Flow(**each) for each in json.loads(self.native.survey())]
         return racks.suggest(ring, metrics, self._flows)
 
     def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:

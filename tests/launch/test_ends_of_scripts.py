@@ -178,10 +178,10 @@ def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
 
     def look():
         state = State.STEPPING
-        return SimpleNamespace(metrics=fleet.stepping, rendezvous=None, findings=[], state=state)
+        return SimpleNamespace(metrics=fleet.stepping, rendezvous=None, trouble="", state=state)
 
     fleet.start("ab")
-    observer = SimpleNamespace(job="job", look=look, order=order)
+    observer = SimpleNamespace(job="job", look=look, native=SimpleNamespace(order=order))
     monkeypatch.setattr(orders, "find", lambda *_: observer)
     monkeypatch.setattr(orders, "find_board", lambda *_: fleet.board())
     assert fleet.command(orders.pause)[0] == (not has_saved)

@@ -51,7 +51,7 @@ Demanding `loader.epochs()` and one pass for each batch would also remove one of
 
 ## A second search, at 45,000 lines
 
-The aim was to remove 1,600 lines or more, and keep every documented behaviour. **It is missed: 397 were deleted, and none was moved.** This time nearly all of the package was read, and not only searched.
+The aim was to remove 1,600 lines or more, and keep the documented behaviours. **It is missed: 604 were deleted, and none was moved.** This time nearly all of the package was read, and not only searched.
 The counts are by `git show --shortstat -- python`.
 
 | change | lines |
@@ -63,6 +63,9 @@ The counts are by `git show --shortstat -- python`.
 | One rule counts both of a step's warnings. | -42 |
 | Names that only the guides of 0.1.0 had, and that returned constants, are gone. | -28 |
 | Each setting is declared once, with its parser and default. | -15 |
+| A sharded replica's save [needs its own check](confirming-a-save.md#shards), in place of a search for missing shards. | -144 |
+| The command line turns the system's errors into messages in one place. | -27 |
+| An address is read, and its card found, in one place. The observer no longer forwards calls. | -36 |
 
 **`-n` as one agent with a local roster was tried, and dropped.** It failed 22 of the 64 tests of the local launcher's endings and restarts: exit codes, messages, the second signal, a stranded rendezvous and the time to restart.
 An agent must doubt that it sees the whole job, and a local launcher knows. Each difference would have been a special case in the agent. So the two share `Crew`, and `launch/local.py` is the 58 lines that differ.
@@ -77,6 +80,9 @@ These looked like two mechanisms for one purpose, and are not.
 | Each framework's place in an epoch | They already share `integrations/passes.py`. The rest is where each framework keeps its counts. |
 | Several digests of a batch | Two are in users' checkpoints, so their bits cannot change. |
 | A local benchmark's socket, and a fleet's collectives | A second ring in each local worker would disturb what is measured. |
+
+The simulated device stays in the package, though only tests and `ringsum bench --device simulated` use it. The package would have had to load it from `tests/`, in every worker that a test starts.
+A search for functions with like words, for wrappers that only forward, and for fields that nothing reads found no pair of over 20 lines. Coverage was again not measured.
 
 More lines cost a documented behaviour. These sizes are estimates from reading.
 

@@ -24,15 +24,10 @@ The test tears a file in 11 ways on a real full disk. With a check the good save
 **What is lost.** Without a check, most of those 11 used to raise `SaveFailed` at once. They now return with `is_confirmed=False`, unless the disk is still full or the format shows its own end.
 Two torn saves in a row lose the good one, where plain `torch.save` loses it at the first.
 
-The lengths of archives are still checked in `core/torn_files.py`. That only reads the draft, catches real mistakes at the first save, and does not count as confirmation.
+## What stayed
 
-## Shards
-
-A function that always drops a replica's shards makes every save bad, so a previous file is no substitute. ringsum used to search the function's files for them, through pickles and four layers of archives.
-That took 160 lines, refused two kinds of good save before it was mended, and missed converted or compressed shards. Now a sharded replica's function needs `check=`, unless `torch.distributed.checkpoint` wrote its files.
-
-The refusal comes at the first save, which may be the only one of a long run. So it comes after the draft is sealed, and the error names that draft.
-What is lost: a check that reads nothing vouches for anything, and shards outside the wrapped model are no longer noticed.
+The plan was also to delete the search for missing shards in `replicas/saved_shards.py`, and the lengths of archives in `core/torn_files.py`. Both only read the draft, and both catch real mistakes at the first save.
+A function that always drops shards makes every save bad, so a previous file is no substitute. They stay as they are, and no longer count as confirmation.
 
 ## Files of earlier runs
 

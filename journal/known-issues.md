@@ -91,7 +91,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **fixed**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Without, the file under the name can be torn, as under DDP. `test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save` |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **stock**: A script's own hazards are DDP's. `test_ddp_sums_a_samplers_padding_and_weighs_unequal_micro_batches_alike` |
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **stock**: The script's own torch.save. `test_under_ddp_a_restart_that_does_not_resume_saves_over_a_later_step` |
-| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **fixed**: A sharded replica's function needs `check=`. `a_function_that_converts_one_processs_local_tensors_fails` |
+| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **fixed**: A function's save is confirmed only by its `check=`. Without one it can still lack converted shards, as under FSDP. `a_function_that_converts_one_processs_local_tensors_is_not_confirmed` |
 | [leavers end a job whose others are paused](bugs/a-cut-off-leaver-ends-the-job.md) | All members leave while the others are evicted, `leave()` returns `True`, and the job is dead | loss | new | **impossible**: Only the leavers hold the last step. `leave()` now raises `RingDead`, so that the script can save. `test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush` |
 | [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **fixed**: A pause or a leaver needs no update, so its round can fall anywhere. `test_a_pause_just_before_an_evaluation_loses_no_residual`, `test_a_pause_inside_an_evaluation_loses_no_residual` |
 | [a saves extra round takes a flush](bugs/a-saves-extra-round-took-a-flush.md) | A drain next to a save writes off residuals, if a script's own object has tensors | loss | caused by a fix | **fixed**: No round can lose an owed sum. `test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual` |

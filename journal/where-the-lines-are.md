@@ -51,7 +51,7 @@ Demanding `loader.epochs()` and one pass for each batch would also remove one of
 
 ## A second search, at 45,000 lines
 
-The aim was to remove 1,600 lines or more, and keep the documented behaviours. **It is missed: 604 were deleted, and none was moved.** This time nearly all of the package was read, and not only searched.
+The aim was to remove 1,600 lines or more, and keep the documented behaviours. **It is missed: 452 were deleted, and none was moved.** This time nearly all of the package was read, and not only searched.
 The counts are by `git show --shortstat -- python`.
 
 | change | lines |
@@ -63,9 +63,8 @@ The counts are by `git show --shortstat -- python`.
 | One rule counts both of a step's warnings. | -42 |
 | Names that only the guides of 0.1.0 had, and that returned constants, are gone. | -28 |
 | Each setting is declared once, with its parser and default. | -15 |
-| A sharded replica's save [needs its own check](confirming-a-save.md#shards), in place of a search for missing shards. | -144 |
 | The command line turns the system's errors into messages in one place. | -27 |
-| An address is read, and its card found, in one place. The observer no longer forwards calls. | -36 |
+| An address is read, and its card found, in one place. The observer no longer forwards calls. | -28 |
 
 **`-n` as one agent with a local roster was tried, and dropped.** It failed 22 of the 64 tests of the local launcher's endings and restarts: exit codes, messages, the second signal, a stranded rendezvous and the time to restart.
 An agent must doubt that it sees the whole job, and a local launcher knows. Each difference would have been a special case in the agent. So the two share `Crew`, and `launch/local.py` is the 58 lines that differ.
@@ -88,6 +87,7 @@ More lines cost a documented behaviour. These sizes are estimates from reading.
 
 | without | lines, about | who loses |
 |---|--:|---|
+| The search for missing shards in a replica's save | 144 | Demanding `check=` in its place was built, and taken back: `check=torch.load` would confirm one process's shards in silence. |
 | The labels that tell which kept saves a later run has outgrown | 110 | Each restart keeps a file until `RINGSUM_KEEP_REPLACED` is set. |
 | A `Loader` whose script counts its own epochs | 250 | Such a script must use `loader.epochs()`. |
 | The roll call for agents of earlier releases | 55 | A launch may start beside an old one that still runs. |

@@ -6,6 +6,8 @@
 
 **Cause.** [The check](a-save-keeps-one-shard.md) looks for 16 values of each process's part, and one changed value made a part count as missing.
 
-**Fix.** The search is gone. The function's own `check=` judges its files.
+**Fix.** A part is missing only if no 8-byte piece of those values is there.
+
+**Cost.** A save that lacks a shard is read once more before it fails.
 
 **Test.** `whole_weights_with_a_few_values_changed_are_saved`.

@@ -88,7 +88,7 @@ def a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last():
         for words, path in {"is a link": "link", "is a URL": "s3://bucket/last"}.items():
             with pytest.raises(ringsum.SaveFailed, match=words):
                 model.save(state, path)
-        model.save(lambda at: torch.save(state, f"{at}/{rank}.pt"), "shards", check=os.listdir)
+        model.save(lambda at: torch.save(state, f"{at}/{rank}.pt"), "shards")
         model.save(lambda at: begin_saving(checkpoint_id=at), "background")
         whole = {key: value.full_tensor() for key, value in state["model"].items()}
         torch.testing.assert_close(torch.load("last")["model"], whole, rtol=0, atol=0)
@@ -180,8 +180,7 @@ def a_save_that_would_lack_a_shard_fails():
             with pytest.raises(ringsum.SaveFailed, match=words):
                 model.save(given, "last")
         scheduler = {"after": torch.optim.lr_scheduler.StepLR(optimizer, 1)}
-        write = partial(torch.save, scheduler)
-        model.save(lambda at: rank or write(f"{at}/warmup.pt"), "other", check=os.listdir)
+        model.save(lambda at: rank or torch.save(scheduler, f"{at}/warmup.pt"), "other")
 
     assert not any(run(script)) and not Path("last").exists()
 
@@ -196,7 +195,7 @@ def a_function_that_pickles_one_processs_shards_fails():
     assert not any(run(script))
 
 
-def one_processs_shards_are_refused_in_archives_and_plain_pickles():
+def shards_are_counted_in_archives_and_plain_pickles():
     def by(opened, dump):
         def write(state, path):
             with opened(path, "wb") as file:
@@ -225,10 +224,10 @@ def one_processs_shards_are_refused_in_archives_and_plain_pickles():
         ]:
             with pytest.raises(ringsum.SaveFailed, match="only some processes' shards"):
                 model.save(lambda at, write=write: rank or write(state, f"{at}/0"), "last")
-            model.save(
-                lambda at, write=write: write(state, f"{at}/{rank}"), "last", check=os.listdir
-            )
+            model.save(lambda at, write=write: write(state, f"{at}/{rank}"), "last")
             model.collectives.remove(["last"])
+        for odd in gzip.compress(os.urandom(999))[:99], b"\x80 _local_tensor", b"PK\x03\x04", b"":
+            model.save(lambda at, odd=odd: Path(at, str(rank)).write_bytes(odd), "last")
 
     assert not any(run(script, 1))
 
@@ -260,15 +259,11 @@ def plain_tensors_that_lack_no_shard_are_saved():
     def script(rank):
         model, _ = wrap("sharded")
         own = {key: value.to_local() for key, value in model.state_dict().items()}
-        model.save(lambda at: torch.save(own, f"{at}/{rank}.pt"), "each", check=os.listdir)
+        model.save(lambda at: torch.save(own, f"{at}/{rank}.pt"), "each")
         full = [value.full_tensor() for value in model.state_dict().values()]
         cut = full[0][: len(full[0]) // 2].clone()
         for state in full, [each.half() for each in full], [cut, *full[1:]], [cut], {"step": 1}:
-            model.save(
-                lambda at, state=state: rank or torch.save(state, f"{at}/0.pt"),
-                "first",
-                check=os.listdir,
-            )
+            model.save(lambda at, state=state: rank or torch.save(state, f"{at}/0.pt"), "first")
 
     assert not any(run(script, 1))
 
@@ -279,12 +274,12 @@ def whole_weights_with_a_few_values_changed_are_saved():
         full = [value.full_tensor().flatten() for value in model.state_dict().values()]
         for each in full:
             each[len(each) // 2 :: 16] = 0
-        model.save(lambda at: rank or torch.save(full, f"{at}/0.pt"), "pruned", check=os.listdir)
+        model.save(lambda at: rank or torch.save(full, f"{at}/0.pt"), "pruned")
 
     assert not any(run(script, 1))
 
 
-def a_function_that_converts_one_processs_local_tensors_fails():
+def a_function_that_converts_one_processs_local_tensors_is_not_confirmed():
     def script(rank):
         def write(at):
             rank or torch.save(own, f"{at}/model.pt")
@@ -298,11 +293,8 @@ def a_function_that_converts_one_processs_local_tensors_fails():
         with pytest.raises(ringsum.SaveFailed, match="check returned False"):
             model.save(write, "last", check=has_whole_tensors)
         assert model.save(state, "first").is_confirmed
-        with pytest.raises(ringsum.SaveFailed, match=r"check=.*A whole draft is kept"):
-            model.save(write, "last", remove=["first"])
-        assert torch.load("first").keys() == state.keys() and not Path("last").exists()
-        (draft,) = Path().glob(".ringsum-*.draft/whole/last/model.pt")
-        assert torch.load(draft).keys() == state.keys()
+        assert not model.save(write, "last", remove=["first"]).is_confirmed
+        assert torch.load(".ringsum-previous-0-first.0").keys() == state.keys()
 
     assert not any(run(script, 1))
 

@@ -22,12 +22,12 @@ def run():
         "sharded_tensors_are_saved_whole_whatever_holds_them",
         "a_save_that_would_lack_a_shard_fails",
         "a_function_that_pickles_one_processs_shards_fails",
-        "one_processs_shards_are_refused_in_archives_and_plain_pickles",
+        "shards_are_counted_in_archives_and_plain_pickles",
         "sharded_restarts_that_resume_keep_three_saves",
         "a_function_that_saves_one_processs_local_tensors_fails",
         "plain_tensors_that_lack_no_shard_are_saved",
         "whole_weights_with_a_few_values_changed_are_saved",
-        "a_function_that_converts_one_processs_local_tensors_fails",
+        "a_function_that_converts_one_processs_local_tensors_is_not_confirmed",
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

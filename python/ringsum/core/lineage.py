@@ -7,14 +7,14 @@ system that has no such attributes, no save is ever known to be outgrown.
 
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from ringsum.core import files
+from ringsum.core.searching import missing_from
 
 _WEIGHTS, _OUTGROWN = "user.ringsum.weights", "user.ringsum.outgrown"
-_CHUNK_BYTES = 4 << 20
 
 
 class Lineage:
@@ -34,7 +34,7 @@ class Lineage:
         """Whether this run began with the weights that another has saved there."""
         if self.origin is not None and _says(save, _WEIGHTS, self.origin):
             with suppress(OSError):
-                return not _missing_from(save, self.excerpts)
+                return not missing_from(save, self.excerpts)
         return False
 
     def note_kept(self, save: Path) -> None:
@@ -64,17 +64,3 @@ def _says(save: Path, key: str, value: object) -> bool:
             found = {path: os.getxattr(path, key, follow_symlinks=False) for path in labels}
             return bool(found) and found == labels
     return False
-
-
-def _missing_from(save: Path, excerpts: Iterable[bytes]) -> set[bytes]:
-    """It reads the files side by side, since weights tend to come early in each."""
-    missing = {*excerpts} - {b""}
-    sizes = {each: each.stat().st_size for each in files.walk(save) if each.is_file()}
-    for at, path in sorted((at, k) for k in sizes for at in range(0, sizes[k], _CHUNK_BYTES)):
-        if not missing:
-            break
-        with path.open("rb") as file:
-            file.seek(at)
-            chunk = file.read(_CHUNK_BYTES + max(map(len, missing)))
-        missing = {each for each in missing if each not in chunk}
-    return missing

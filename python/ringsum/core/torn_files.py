@@ -17,7 +17,7 @@ from numpy.lib import format as npy
 from ringsum.core.files import walk
 
 _SECTOR_BYTES = 512
-_STREAMS: dict[bytes, Callable[[Any], Any]] = {
+STREAMS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b\x08": gzip.open,
     b"BZh": bz2.open,
     b"\xfd7z": lzma.open,
@@ -43,7 +43,7 @@ def _lacks_its_end(path: Path, *, is_alone: bool) -> bool:
             return not dtype.hasobject and size < file.tell() + math.prod(shape) * dtype.itemsize
     if not is_alone or size % _SECTOR_BYTES:  # A disk gives out between two sectors.
         return False
-    if opened := _STREAMS.get(magic[:3]):
+    if opened := STREAMS.get(magic[:3]):
         try:
             with suppress(OSError, lzma.LZMAError), opened(path) as stream:
                 stream.seek(0, io.SEEK_END)

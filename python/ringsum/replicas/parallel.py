@@ -68,7 +68,7 @@ class DataParallel(parallel.DataParallel):
         if self._layout.sharded:
             self._accumulation.in_any_shard = self._in_any_shard
             self.ringsum_state.is_sharded = True
-            cast(ReplicaWriter, self.collectives.writer).is_sharded = True
+            cast(ReplicaWriter, self.collectives.writer).shards = self._trained
         for each in self._layout.sharded:
             self._hooks.append(each.register_forward_hook(WeakHook(self._after_forward)))
 

@@ -18,7 +18,7 @@ _ATOMS = str, bytes, int, float, type(None), type, FunctionType
 _PROTOCOL = torch.serialization.DEFAULT_PROTOCOL
 
 
-def sharded_tensors(state: Any) -> list[Any]:
+def sharded_tensors(state: Any, not_in: tuple[type, ...] = ()) -> list[Any]:
     """In the same order in every process, though a dict that was made from a set has its own."""
     seen: dict[int, tuple[int, Any]] = {}  # It holds each, or an id could be used again.
     stack, by_tensor = [state], deque[dict[Any, Any]]()
@@ -26,7 +26,7 @@ def sharded_tensors(state: Any) -> list[Any]:
         if not stack:  # As an optimizer's state, whose keys have by now been met in its groups.
             pairs = by_tensor.popleft().items()
             stack += sorted(pairs, key=lambda pair: seen.get(id(pair[0]), (-1,))[0])
-        if isinstance(value := stack.pop(), _ATOMS) or id(value) in seen:
+        if isinstance(value := stack.pop(), (_ATOMS, not_in)) or id(value) in seen:
             continue
         seen[id(value)] = len(seen), value
         if type(value) is dict and any(isinstance(key, Tensor) for key in value):

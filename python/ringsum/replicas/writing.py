@@ -3,18 +3,21 @@
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
+from torch import Tensor
+
 from ringsum.core.awaiting import Check, OwnWriter, fill, is_confirmable, read_back
-from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error
 from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas import pickling
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.saved_shards import check_no_shard_is_missing
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.excerpts import excerpts
 from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
@@ -22,10 +25,6 @@ logger = logging.getLogger("ringsum")
 _FOLDER = (
     "every process of a replica calls a save's function, which so gets a folder to fill. For one "
     "file, give model.save() the state itself"
-)
-_MAY_LACK_SHARDS = (
-    "the model is sharded, so a function's files may hold only some processes' shards. Give "
-    "model.save() the state itself, or a check= that reads the files back"
 )
 
 
@@ -62,7 +61,8 @@ class ReplicaWriter(Writer):
     ) -> None:
         super().__init__(processes.name, is_replaced)
         self._processes, self._failure_timeout = processes, failure_timeout
-        self.is_sharded = False
+        self.shards: Sequence[Tensor] = ()
+        """The trained parameters, if they are sharded."""
 
     def save(
         self,
@@ -82,13 +82,19 @@ class ReplicaWriter(Writer):
                 drafting.push(opening.pop_all())
             return draft
 
-        def end(outcomes: list[tuple[Any, str | None]]) -> Any:
+        def end(outcomes: list[tuple[Any, str | None, list[bytes]]]) -> Any:
             with drafting:
-                if failures := [failure for _, failure in outcomes if failure]:
+                if failures := [failure for _, failure, _ in outcomes if failure]:
                     raise Error(failures[0])
+                if not isinstance(write, OwnWriter):
+                    theirs = [each for *_, each in outcomes]
+                    check_no_shard_is_missing(Path(draft), theirs, reads_archives=bool(self.shards))
                 read_back(check, draft)
             return outcomes[0][0]
 
+        ours: list[bytes] = []
+        with suppress(RuntimeError):  # The script may have freed its weights for an export.
+            ours = excerpts(self.shards)
         why = "its save has failed, and the other processes have not finished theirs"
         timer = threading.Timer(self._failure_timeout, self._processes.exit, [why])
         with ExitStack() as drafting:
@@ -96,7 +102,7 @@ class ReplicaWriter(Writer):
             try:
                 if failure:
                     timer.start()
-                return self._processes.call("the end of a save", end, (value, failure))
+                return self._processes.call("the end of a save", end, (value, failure, ours))
             finally:
                 timer.cancel()
 
@@ -106,12 +112,6 @@ class ReplicaWriter(Writer):
         if self._processes.rank:
             return ()
         return super().remove(paths, spare_last_save=spare_last_save)
-
-    def _publish(self, draft: Draft, taken: list[Path], *, is_confirmed: bool) -> None:
-        """A refusal here keeps the draft. `torch.distributed.checkpoint` writes `.metadata`."""
-        if self.is_sharded and not (is_confirmed or any(draft.whole.rglob(".metadata"))):
-            raise Unsupported(_MAY_LACK_SHARDS)
-        super()._publish(draft, taken, is_confirmed=is_confirmed)
 
     def _fill(self, write: Callable[[str], object], draft: str) -> tuple[Any, str | None]:
         try:

@@ -3,7 +3,7 @@
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
 //!     [columns=4096] [children=1] [zero_rows=0] [pruned=0] [owns=false] [dtype=bfloat16] \
-//!     [steps=5] [any key of Settings::tune=...]
+//!     [pages=small] [steps=5] [any key of Settings::tune=...]
 //! ```
 //!
 //! `zero_rows` is the share of rows that have no gradient, as in an embedding table, and `pruned`
@@ -37,6 +37,7 @@ struct Options {
     owns: bool,
     steps: u64,
     dtype: Dtype,
+    has_huge_pages: bool,
     settings: Settings,
 }
 
@@ -52,6 +53,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
         owns: false,
         steps: 5,
         dtype: Dtype::Float32,
+        has_huge_pages: true,
         settings,
     };
     for argument in std::env::args().skip(1) {
@@ -66,6 +68,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "owns" => options.owns = value.parse()?,
             "steps" => options.steps = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
+            "pages" if value == "small" => options.has_huge_pages = false,
             "bits" => options.settings = Settings::new(value.parse()?)?,
             _ => options.settings.tune(key, value)?,
         }
@@ -73,11 +76,13 @@ fn options() -> Result<Options, Box<dyn Error>> {
     Ok(options)
 }
 
-/// With huge pages, as the runtime's buffers have, and touched already.
-fn buffer(len: usize) -> MmapMut {
+/// Touched already. The runtime's buffers have huge pages, and a caller's often do not.
+fn buffer(len: usize, has_huge_pages: bool) -> MmapMut {
     let mut buffer = MmapMut::map_anon(len).expect("enough memory");
     #[cfg(target_os = "linux")]
-    let _ = buffer.advise(memmap2::Advice::HugePage);
+    if has_huge_pages {
+        let _ = buffer.advise(memmap2::Advice::HugePage);
+    }
     buffer.fill(0);
     buffer
 }
@@ -102,6 +107,7 @@ struct Worker {
     children: usize,
     sender: u32,
     dtype: Dtype,
+    has_huge_pages: bool,
 }
 
 impl Worker {
@@ -112,11 +118,11 @@ impl Worker {
         let bytes = layout.values(blocks.clone()).len() * size_of::<f32>();
         Stripe {
             chunks: blocks.clone().step_by(chunk_blocks).map(chunk).collect(),
-            residual: buffer(bytes),
-            staged: buffer(bytes),
-            sums: buffer(bytes),
+            residual: buffer(bytes, true),
+            staged: buffer(bytes, true),
+            sums: buffer(bytes, self.has_huge_pages),
             checksums: vec![0; blocks.len().div_ceil(chunk_blocks)],
-            recent: [(); 2].map(|()| buffer(bytes / 4)),
+            recent: [(); 2].map(|()| buffer(bytes / 4, true)),
             results: vec![Default::default(); blocks.len().div_ceil(chunk_blocks)],
         }
     }
@@ -214,6 +220,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         owns,
         steps,
         dtype,
+        has_huge_pages,
         settings,
     } = options()?;
     let spec = TensorSpec {
@@ -233,11 +240,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let bytes =
         gradient.iter().flat_map(|value| value.to_le_bytes().into_iter().skip(4 - dtype.size()));
     let bytes = Vec::from_iter(bytes);
-    let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(bytes.len())).collect();
+    let mut gradients: Vec<_> =
+        tensors.iter().map(|_| buffer(bytes.len(), has_huge_pages)).collect();
     gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(&bytes));
 
     let (codec, sender) = (Codec::new(tensors, settings, 0), OWNER + u32::from(!owns));
-    let mut worker = Worker { codec, gradients, children, sender, dtype };
+    let mut worker = Worker { codec, gradients, children, sender, dtype, has_huge_pages };
     let blocks = worker.codec.layout().block_count();
     let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();

@@ -5,11 +5,13 @@
 //! are rounded by about 3%.
 
 use crate::checksum::Checksum;
-use crate::dtype::Dtype::Float32;
+use crate::dtype::{Dtype::Float32, Words};
 use crate::energy::Total;
+use crate::frame::Frame;
 use crate::layout::Run;
 use crate::memory::{Row, read_bytes, read_row, stream_bytes, stream_row};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
+use crate::strided::Strided;
 use crate::tiling::{ACROSS, Window};
 
 /// The bits of a float16's fraction that `recent` lacks.
@@ -22,7 +24,7 @@ pub struct Accounts<B> {
     pub recent: B,
 }
 
-impl Accounts<&[u8]> {
+impl<'a> Accounts<&'a [u8]> {
     pub const ZEROS: Self = Self { residual: &[], recent: &[] };
 
     #[inline(always)]
@@ -30,6 +32,18 @@ impl Accounts<&[u8]> {
         Balance {
             residual: read_row(Float32, self.residual, window.row(row)),
             recent: read_bytes(self.recent, window.packed().row(row)),
+        }
+    }
+
+    /// A usual frame must have accounts with bytes.
+    #[inline(always)]
+    pub fn reader(self, Frame { window, is_usual, .. }: Frame<'_>) -> Reader<'a> {
+        match is_usual {
+            true => Reader::Usual(
+                Strided::new(self.residual, window),
+                Strided::new(self.recent, window.packed()),
+            ),
+            false => Reader::Any(self, window),
         }
     }
 
@@ -56,6 +70,20 @@ impl Accounts<&mut [u8]> {
         stream_row(Float32, self.residual, window.row(row), balance.residual);
         stream_bytes(self.recent, window.packed().row(row), balance.recent);
     }
+
+    #[inline(always)]
+    pub fn writer<V: Vector>(
+        &mut self,
+        Frame { window, is_usual, .. }: Frame<'_>,
+    ) -> Writer<'_, V> {
+        match is_usual {
+            true => Writer::Usual(
+                Strided::new_mut(self.residual, window),
+                Strided::new_mut(self.recent, window.packed()),
+            ),
+            false => Writer::Any(self.reborrow(), window, Balance::zero()),
+        }
+    }
 }
 
 /// One row of both accounts.
@@ -75,27 +103,111 @@ impl<V: Vector> Balance<V> {
     /// Rounds `recent`.
     #[inline(always)]
     pub fn new(residual: Row<V>, [a, b, c, d]: Row<V>) -> Self {
-        let narrow = inlined!(|halves: V| {
-            let size = halves
-                .and(V::splat_short(0x7fff))
-                .short_add(V::splat_short(1 << (DROPPED_BITS - 1)));
-            let size = size.short_shift_right(DROPPED_BITS).short_min(V::splat_short(0x7f));
-            size.or(halves.short_shift_right(8).and(V::splat_short(0x80)))
-        });
-        Self { residual, recent: narrow(a.pack_float16(b)).pack_bytes(narrow(c.pack_float16(d))) }
+        Self { residual, recent: narrow([a.pack_float16(b), c.pack_float16(d)]) }
     }
 
     #[inline(always)]
     pub fn recent(self) -> Row<V> {
-        let (bytes, mut values): ([_; 2], _) =
-            (bytemuck::cast(self.recent.to_words()), self.residual);
-        unrolled!(|i in 0, 1| {
-            // The sign has spread to the exponent's top bit too.
-            let shifted = V::from_signed_bytes(&bytes[i]).short_shift_left(DROPPED_BITS);
-            let [low, high] = bytemuck::cast(shifted.and(V::splat_short(!0x4000)).to_words());
-            [values[2 * i], values[2 * i + 1]] = [V::from_float16(&low), V::from_float16(&high)];
-        });
+        let (bytes, mut values) = (self.recent.to_words(), self.residual);
+        unrolled!(|i| values[i] = widen(&bytes, i));
         values
+    }
+}
+
+/// The bytes of a row of `recent` that has been rounded to float16.
+#[inline(always)]
+pub fn narrow<V: Vector>([first, second]: [V; 2]) -> V {
+    let size = inlined!(|halves: V| {
+        halves.and(V::splat_short(0x7fff)).short_scale(V::splat_short(1 << (15 - DROPPED_BITS)))
+    });
+    // Packing stops at the largest size, and keeps each sign.
+    let signs = first.pack_bytes(second).and(V::splat_bits(0x8080_8080));
+    size(first).pack_bytes(size(second)).or(signs)
+}
+
+/// One vector of a row of `recent`.
+#[inline(always)]
+fn widen<V: Vector>(row: &Words, i: usize) -> V {
+    // The sign spreads to the exponent's top bit too.
+    let shifted = V::from_signed_bytes(&row.as_chunks().0[i / 2]).short_shift_left(DROPPED_BITS);
+    V::from_float16(&shifted.and(V::splat_short(!0x4000)).to_words().as_chunks().0[i % 2])
+}
+
+/// Of a tile's accounts.
+pub enum Reader<'a> {
+    Usual(Strided<&'a [u8], ACROSS>, Strided<&'a [u8], 1>),
+    Any(Accounts<&'a [u8]>, Window),
+}
+
+impl<'a> Reader<'a> {
+    #[inline(always)]
+    pub fn row<V: Vector>(&self, row: usize) -> OldRow<'a, V> {
+        match self {
+            Self::Usual(residual, recent) => {
+                OldRow::InPlace { residual: residual.row(row), recent: &recent.row(row)[0] }
+            }
+            Self::Any(accounts, window) => OldRow::Copied(accounts.row(*window, row)),
+        }
+    }
+}
+
+/// A row of both accounts that is read a vector at a time, since AVX2 has no room for all of it.
+pub enum OldRow<'a, V> {
+    InPlace { residual: &'a [Words; ACROSS], recent: &'a Words },
+    Copied(Balance<V>),
+}
+
+impl<V: Vector> OldRow<'_, V> {
+    #[inline(always)]
+    pub fn residual(&self, i: usize) -> V {
+        match self {
+            Self::InPlace { residual, .. } => V::from_words(&residual[i]),
+            Self::Copied(balance) => balance.residual[i],
+        }
+    }
+
+    #[inline(always)]
+    pub fn recent_bytes(&self) -> V {
+        match self {
+            Self::InPlace { recent, .. } => V::from_words(recent),
+            Self::Copied(balance) => balance.recent,
+        }
+    }
+
+    #[inline(always)]
+    pub fn recent(&self, i: usize) -> V {
+        match self {
+            Self::InPlace { recent, .. } => widen(recent, i),
+            Self::Copied(balance) => widen(&balance.recent.to_words(), i),
+        }
+    }
+}
+
+/// Stages a tile's accounts, a vector at a time.
+pub enum Writer<'a, V> {
+    Usual(Strided<&'a mut [u8], ACROSS>, Strided<&'a mut [u8], 1>),
+    /// A row may be short, and so is kept until its end.
+    Any(Accounts<&'a mut [u8]>, Window, Balance<V>),
+}
+
+impl<V: Vector> Writer<'_, V> {
+    #[inline(always)]
+    pub fn residual(&mut self, row: usize, i: usize, vector: V) {
+        match self {
+            Self::Usual(residual, _) => residual.stream(row, i, vector),
+            Self::Any(.., kept) => kept.residual[i] = vector,
+        }
+    }
+
+    /// Ends the row.
+    #[inline(always)]
+    pub fn recent(&mut self, row: usize, bytes: V) {
+        match self {
+            Self::Usual(_, recent) => recent.stream(row, 0, bytes),
+            Self::Any(accounts, window, kept) => {
+                accounts.write(*window, row, Balance { recent: bytes, ..*kept })
+            }
+        }
     }
 }
 
@@ -121,9 +233,19 @@ impl<V: Vector> Totals<V> {
 
     #[inline(always)]
     pub fn add(&mut self, Balance { residual, recent }: Balance<V>) {
-        self.residual.add(residual);
-        self.recent.add([recent]);
-        self.squares.add(residual);
+        unrolled!(|i| self.take_residual(i, residual[i]));
+        self.take_recent(recent);
+    }
+
+    #[inline(always)]
+    pub fn take_residual(&mut self, i: usize, vector: V) {
+        self.residual.take(i, vector);
+        self.squares.take(i, vector);
+    }
+
+    #[inline(always)]
+    pub fn take_recent(&mut self, bytes: V) {
+        self.recent.take(0, bytes);
     }
 
     /// The rows must lie in the run's `residual` too.

@@ -18,12 +18,10 @@ impl<V: Vector, const N: usize> Checksum<V, N> {
         Self([V::splat_bits(0); N])
     }
 
-    /// Takes the tile's next row.
+    /// Takes each vector of each row in turn.
     #[inline(always)]
-    pub fn add(&mut self, row: [V; N]) {
-        for i in 0..N {
-            self.0[i] = self.0[i].shuffle_bytes(STIR).wrapping_add(row[i]);
-        }
+    pub fn take(&mut self, i: usize, vector: V) {
+        self.0[i] = self.0[i].shuffle_bytes(STIR).wrapping_add(vector).pinned();
     }
 
     /// `number` must tell the tile from all others.

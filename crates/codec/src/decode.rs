@@ -14,6 +14,8 @@ use crate::memory::{Ahead, Sink, read_row};
 use crate::message::Reader;
 use crate::simd::{self, Kernel, Level, Vector, inlined};
 use crate::sketch::Sketches;
+use crate::strided::Strided;
+use crate::tile::Sizes;
 use crate::tiling::{ACROSS, Tiling};
 
 /// Some values of a tensor, whose sums are about to be decoded.
@@ -75,20 +77,37 @@ impl Kernel for Tiles<'_, '_> {
             };
             let sizes = &codec.unpack::<V>(bytes, shorts, &mut nothing);
             let (shorts, mut sink) = (&*shorts, Sink { bytes: sink.bytes, ..sink });
-            let sent = Frame::run::<V, _, _>(
-                window,
-                codec.mask,
-                [sizes.factor],
-                inlined!(move |frame: Frame| {
-                    let write = inlined!(|row, sums| sink.write::<V>(frame.window.row(row), sums));
-                    sizes.expand((frame, frame.window.height), shorts, write)
-                }),
-            );
+            let pass = inlined!(move |frame: Frame| deliver(frame, sizes, shorts, &mut sink));
+            let sent = Frame::run::<V, _>(window, codec.mask, sizes.factor.is_ordinary(), pass);
             sketches.note_noise(sent * codec.noise(), sizes.codes.spread::<V>(codec.mask).into());
             energy += sent;
         }
         energy
     }
+}
+
+/// Writes the sums of a tile that has been unrotated, and gives their energy.
+#[inline(always)]
+fn deliver<V: Vector>(frame: Frame, sizes: &Sizes<V>, shorts: &Gathered, sink: &mut Sink) -> f64 {
+    let mut sent = sizes.expand();
+    if frame.is_usual && sink.dtype == Float32 && !sink.bytes.is_empty() {
+        let mut sums = Strided::<_, ACROSS>::new_mut(sink.bytes, frame.window);
+        let factor = V::splat(sink.factor);
+        for row in 0..frame.height() {
+            sent.row(
+                (frame, row),
+                shorts,
+                inlined!(|i, it: V| sums.stream(row, i, it.mul(factor))),
+            );
+        }
+        return sent.energy();
+    }
+    for row in 0..frame.height() {
+        let mut sums = [V::splat(0.0); ACROSS];
+        sent.row((frame, row), shorts, inlined!(|i: usize, it| sums[i] = it));
+        sink.write(frame.window.row(row), sums);
+    }
+    sent.energy()
 }
 
 /// Delivers so many float32 values, and gives their energy.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use crate::memory::{Row, times, to_floats};
-use crate::simd::{LANES, Vector, fence, inlined, rarely};
+use crate::simd::{LANES, Vector, fence, inlined, rarely, unrolled};
+use crate::tiling::ACROSS;
 
 /// Energies that float32 adds up accurately.
 pub const ORDINARY: Range<f64> = power_of_two(-80)..power_of_two(127);
@@ -14,12 +15,16 @@ pub const fn power_of_two(exponent: i64) -> f64 {
 
 /// A running sum of squares, or of other products.
 #[derive(Clone, Copy)]
-pub struct Total<V>(V);
+pub struct Total<V> {
+    rows: V,
+    /// Of a row that comes a vector at a time.
+    row: V,
+}
 
 impl<V: Vector> Total<V> {
     #[inline(always)]
     pub fn new() -> Self {
-        Self(V::splat(0.0))
+        Self { rows: V::splat(0.0), row: V::splat(0.0) }
     }
 
     #[inline(always)]
@@ -29,18 +34,34 @@ impl<V: Vector> Total<V> {
 
     #[inline(always)]
     pub fn add_products(&mut self, row: Row<V>, other: Row<V>) {
-        self.0 = self.0.add(products(row, other));
+        self.rows = self.rows.add(products(row, other));
+    }
+
+    /// Takes each vector of a row in turn, to the same effect as [`Total::add`].
+    #[inline(always)]
+    pub fn take(&mut self, i: usize, vector: V) {
+        self.take_times(i, vector, 1.0);
+    }
+
+    /// The same, with a `weight` for the row's squares.
+    #[inline(always)]
+    pub fn take_times(&mut self, i: usize, vector: V, weight: f32) {
+        self.row = if i == 0 { vector.mul(vector) } else { vector.mul_add(vector, self.row) };
+        self.row = self.row.pinned();
+        if i + 1 == ACROSS {
+            self.rows = self.row.mul_add(V::splat(weight), self.rows).pinned();
+        }
     }
 
     #[inline(always)]
     pub fn add_times(&mut self, row: Row<V>, weight: f32) {
-        self.0 = products(row, row).mul_add(V::splat(weight), self.0);
+        unrolled!(|i| self.take_times(i, row[i], weight));
     }
 
     /// For values that are known to be of ordinary size.
     #[inline(always)]
     pub fn get(self) -> f32 {
-        self.0.sum()
+        self.rows.sum()
     }
 
     /// For the squares of values of any size, whose `rows` can be had again. It is finite if every
@@ -126,16 +147,12 @@ impl Factor {
 
     /// Multiplies by the power of two.
     #[inline(always)]
-    pub fn shift<V: Vector>(self, row: Row<V>) -> Row<V> {
-        if self.is_ordinary() {
-            return row;
-        }
-        rarely();
-        times(row, self.power)
+    pub fn shift<V: Vector>(self, vector: V) -> V {
+        vector.mul(V::splat(self.power))
     }
 
     #[inline(always)]
     pub fn times<V: Vector>(self, row: Row<V>) -> Row<V> {
-        times(self.shift(row), self.rest)
+        times(if self.is_ordinary() { row } else { times(row, self.power) }, self.rest)
     }
 }

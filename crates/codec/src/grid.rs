@@ -79,27 +79,30 @@ impl Grid {
         V::call(inlined!(move || {
             let step = self.spacing * f64::from(NORM) / ((values.len() * SHORTS) as f64).sqrt();
             let (inverse, levels) = ((65_536.0 / step + 0.5) as i16, self.symbol.levels);
-            // An odd grid has a level at zero, and an even one a border.
-            let shift = V::splat_short((32_768 / i32::from(inverse)) as i16 * (levels % 2));
+            let shift = V::splat_short((32_768 / i32::from(inverse)) as i16);
             let [unit, lowest] = self.unit_and_lowest::<V>(values.len());
-            let [inverse, middle, top, zero] =
-                [inverse, levels / 2, levels - 1, 0].map(inlined!(|x| V::splat_short(x)));
+            // Codes count from the middle here, which spares an addition for each.
+            let [inverse, bottom, top, zero] =
+                [inverse, -(levels / 2), (levels - 1) / 2, 0].map(inlined!(|x| V::splat_short(x)));
+            let middle = lowest.short_sub(bottom.short_mul(unit));
             let (mut overlaps, mut strings) = (zero, Packer::<V>::new(packed));
             self.symbol.each(
                 values,
                 inlined!(|lines: &mut [Line], Symbol { levels, bits, .. }| {
-                    let mut symbol = zero;
+                    let (mut symbol, mut offset) = (zero, 0);
                     for line in lines.iter_mut().rev() {
-                        let values = V::load(&line.0);
-                        let code =
-                            values.short_add(shift).short_mul_high(inverse).short_add(middle);
-                        let code = code.short_max(zero).short_min(top);
-                        let level = code.short_mul(unit).short_add(lowest);
+                        // An odd grid has a level at zero, and an even one a border.
+                        let (values, is_odd) = (V::load(&line.0), levels % 2 == 1);
+                        let shifted = if is_odd { values.short_add(shift) } else { values };
+                        let code = shifted.short_mul_high(inverse).short_max(bottom).short_min(top);
+                        let level = code.short_mul(unit);
+                        let level = if is_odd { level } else { level.short_add(middle) };
                         line.0 = level.to_array();
-                        overlaps = overlaps.wrapping_add(level.short_dot(values));
+                        overlaps = overlaps.wrapping_add(level.short_dot(values)).pinned();
                         symbol = symbol.short_mul(V::splat_short(levels)).short_add(code);
+                        offset = offset * levels + levels / 2;
                     }
-                    strings.push(symbol, bits);
+                    strings.push(symbol.short_add(V::splat_short(offset)), bits);
                 }),
             );
             strings.finish();
@@ -122,9 +125,9 @@ impl Grid {
                     for (digit, line) in lines.iter_mut().enumerate() {
                         let mut code = symbol;
                         if digit + 1 < digits {
-                            symbol = symbol.short_mul_high(V::splat_short(
-                                (u16::MAX / levels as u16 + 1) as i16,
-                            ));
+                            let inverse = V::splat_short((u16::MAX / levels as u16 + 1) as i16);
+                            // The compiler would make a chain of these in 32 bits.
+                            symbol = symbol.short_mul_high(inverse).pinned();
                             code = code.short_sub(symbol.short_mul(V::splat_short(levels)));
                         }
                         line.0 = code.short_mul(unit).short_add(lowest).to_array();

@@ -1,12 +1,12 @@
 //! What a worker does to each compressed tile: it adds up, pays, compresses, and books the error.
 
-use crate::accounts::{Balance, Reading, Totals};
+use crate::accounts::{Reading, Totals, narrow};
 use crate::energy::{Factor, ORDINARY, Total};
 use crate::frame::Frame;
 use crate::header;
 use crate::job::{Input, Job, Outcome, Scratch, Survey};
 use crate::mask::{self, Mask};
-use crate::memory::{Ahead, Row, get, only, plus, set, sum};
+use crate::memory::{Ahead, Row, get, only};
 use crate::message::Writer;
 use crate::rule::{Overlaps, Rule, Terms};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
@@ -49,7 +49,7 @@ impl Kernel for Hop<'_, '_, '_> {
             // towards its energy, or it would grow without bound.
             let mut terms = rule.terms(paid.recent_energy.into(), owed / input.energy);
             if rule.may_hold_back() {
-                let along = overlaps::<V>(&job, (window, mask), size, owed.sqrt());
+                let along = inlined!(|| overlaps::<V>(&job, (window, mask), size, owed.sqrt()));
                 terms = rule.hold_back(terms, codec.noise(), along, their_error / input.energy);
             }
             let columns = match terms == highest {
@@ -58,7 +58,7 @@ impl Kernel for Hop<'_, '_, '_> {
             };
             let sizes = codec.compress::<V>((&mut job.scratch.work, ahead), (size, columns), bytes);
             let (error, sent_energy, staged) =
-                book::<V>(&mut job, (window, mask), &sizes, (size, terms.memory));
+                book::<V>(&mut job, (window, mask), &sizes, (size, terms.memory), ahead);
             job.note(paid.read, staged);
             job.sketch_sent::<V>(window);
 
@@ -89,16 +89,20 @@ fn add_up<V: Vector>(
         if let Some((codec, bytes)) = child.tile((job.run, &window), full) {
             let sizes = &codec.unpack::<V>(bytes, &mut work.shorts, ahead);
             let (input, shorts) = (&mut *input, &work.shorts);
-            let energy = Frame::run::<V, _, _>(
+            let energy = Frame::run::<V, _>(
                 window,
                 codec.mask,
-                [sizes.factor],
+                sizes.factor.is_ordinary(),
                 inlined!(move |frame: Frame| {
-                    let add = inlined!(|row, values| {
-                        let sums = sum(get::<V>(input, row), values);
-                        set(input, row, sums);
-                    });
-                    sizes.expand((frame, frame.live_height()), shorts, add)
+                    let mut sent = sizes.expand();
+                    for row in 0..frame.live_height() {
+                        let lines = &mut input[ACROSS * row..][..ACROSS];
+                        let add = inlined!(|i: usize, values: V| {
+                            lines[i].0 = V::load(&lines[i].0).add(values).to_array();
+                        });
+                        sent.row((frame, row), shorts, add);
+                    }
+                    sent.energy()
                 }),
             );
             (known, error) = (None, error + header::read_error(bytes) * energy);
@@ -177,33 +181,38 @@ fn pay<V: Vector>(
     terms: Terms,
     ahead: &mut Ahead,
 ) -> Paid<V> {
-    let factors @ [of_input, of_residual] =
+    let [of_input, of_residual] =
         [Factor::new((1.0 - terms.holdback) / size), Factor::new(terms.of_residual / size)];
     let (run, accounts, Scratch { input, work }) = (job.run, job.accounts, &mut *job.scratch);
     let pass = inlined!(move |frame: Frame| {
         let (window, mut columns) = (frame.window, [V::splat(0.0); ACROSS]);
         let (mut totals, mut recents, mut waiting) = (Totals::new(), Total::new(), Total::new());
-        for row in 0..window.height {
-            let (balance, live) = (accounts.row::<V>(window, row), frame.live(row));
-            let recent = only(balance.recent(), live);
-            totals.add(balance);
-            recents.add(recent);
-            if live != u64::MAX {
-                waiting.add(only(balance.residual, !live));
-            }
-            let own = frame.times(get::<V>(input, row), of_input);
-            let repaid = plus(own, of_residual.rest, frame.shift(balance.residual, of_residual));
-            let paid = only(plus(repaid, terms.of_recent as f32, recent), live);
-            unrolled!(|i| columns[i] = paid[i].mul_add(paid[i], columns[i]));
-            set(&mut work.tile, row, paid);
+        let [repayment, feedback] = [V::splat(of_residual.rest), V::splat(terms.of_recent as f32)];
+        let reader = accounts.reader(frame);
+        for row in 0..frame.height() {
+            let old = reader.row::<V>(row);
+            totals.take_recent(old.recent_bytes());
+            unrolled!(|i| {
+                let (residual, recent) = (old.residual(i), frame.only(row, i, old.recent(i)));
+                totals.take_residual(i, residual);
+                recents.take(i, recent);
+                if frame.may_have_zeros() {
+                    waiting.take(i, frame.others(row, i, residual));
+                }
+                let own = frame.times(V::load(&input[ACROSS * row + i].0), of_input);
+                let repaid = frame.shift(residual, of_residual).mul_add(repayment, own);
+                let paid = frame.only(row, i, recent.mul_add(feedback, repaid));
+                columns[i] = paid.mul_add(paid, columns[i]).pinned();
+                work.tile[ACROSS * row + i].0 = paid.to_array();
+            });
             ahead.fetch_at(row);
         }
         let waits =
             inlined!(move |row| only(accounts.row::<V>(window, row).residual, !mask.rows[row]));
         let read = totals.finish(run, window, accounts.residual);
         // Beside a residual of ordinary size, squares that underflow count for nothing.
-        let may_wait =
-            !frame.is_usual && (waiting.get() != 0.0 || !ORDINARY.contains(&read.residual_energy));
+        let may_wait = frame.may_have_zeros()
+            && (waiting.get() != 0.0 || !ORDINARY.contains(&read.residual_energy));
         Paid {
             columns,
             read,
@@ -211,7 +220,8 @@ fn pay<V: Vector>(
             waiting_energy: if may_wait { waiting.energy_of(window.height, waits) } else { 0.0 },
         }
     });
-    Frame::run::<V, _, _>(window, mask, factors, pass)
+    let is_ordinary = of_input.is_ordinary() && of_residual.is_ordinary();
+    Frame::run::<V, _>(window, mask, is_ordinary && !accounts.residual.is_empty(), pass)
 }
 
 /// Stages both accounts with the error of the tile that was just compressed, and makes an owner's
@@ -220,36 +230,52 @@ fn pay<V: Vector>(
 fn book<V: Vector>(
     job: &mut Job<'_, '_>,
     (window, mask): (Window, &Mask),
-    sizes: &Sizes,
+    sizes: &Sizes<V>,
     (size, memory): (f64, f32),
+    ahead: &mut Ahead,
 ) -> (f64, f64, Reading) {
     let (run, accounts, keeps_sent) = (job.run, job.accounts, job.sketches_sent());
     let (Scratch { input, work }, mut staged) = (&mut *job.scratch, job.staged.reborrow());
     let per_size = Factor::new(1.0 / size);
     let pass = inlined!(move |frame: Frame| {
         let (window, mut errors, mut totals) = (frame.window, Total::<V>::new(), Totals::new());
-        let each = inlined!(|row: usize, sent: Row<V>| {
-            let (mut error, live) = (get::<V>(input, row), frame.live(row));
-            unrolled!(|i| error[i] = error[i].sub(sent[i]));
-            if keeps_sent {
-                set(input, row, sent);
-            }
-            let (relative, old) = (frame.times(error, per_size), accounts.row::<V>(window, row));
-            errors.add(relative);
-            let mut recent = plus(relative, memory, old.recent());
-            if live != u64::MAX {
-                recent = sum(only(recent, live), only(old.recent(), !live));
-            }
-            let new = Balance::new(sum(old.residual, error), recent);
-            totals.add(new);
-            staged.write(window, row, new);
-        });
-        let sent_energy = sizes.expand((frame, window.height), &work.shorts, each);
+        let (mut sent, zero) = (sizes.expand(), V::splat(0.0));
+        let (reader, mut new) = (accounts.reader(frame), staged.writer(frame));
+        for row in 0..frame.height() {
+            let (old, mut last, mut halves) = (reader.row::<V>(row), zero, [zero; 2]);
+            let each = inlined!(|i: usize, sent: V| {
+                let line = &mut input[ACROSS * row + i].0;
+                let error = V::load(line).sub(sent);
+                if keeps_sent {
+                    *line = sent.to_array();
+                }
+                let residual = old.residual(i).add(error);
+                totals.take_residual(i, residual);
+                new.residual(row, i, residual);
+
+                let (relative, old) = (frame.times(error, per_size), old.recent(i));
+                errors.take(i, relative);
+                let mut recent = old.mul_add(V::splat(memory), relative);
+                if frame.may_have_zeros() {
+                    recent = frame.only(row, i, recent).add(frame.others(row, i, old));
+                }
+                if i % 2 == 1 {
+                    halves[i / 2] = last.pack_float16(recent).pinned();
+                }
+                last = recent;
+            });
+            sent.row((frame, row), &work.shorts, each);
+            let recent = narrow(halves);
+            totals.take_recent(recent);
+            new.recent(row, recent);
+            ahead.fetch_at(row);
+        }
         (
             f64::from(errors.get()) * size * size,
-            sent_energy,
+            sent.energy(),
             totals.finish(run, window, staged.residual),
         )
     });
-    Frame::run::<V, _, _>(window, mask, [sizes.factor, per_size], pass)
+    let is_ordinary = sizes.factor.is_ordinary() && per_size.is_ordinary();
+    Frame::run::<V, _>(window, mask, is_ordinary && !accounts.residual.is_empty(), pass)
 }

@@ -3,6 +3,7 @@
 use bytemuck::Zeroable;
 
 use crate::accounts::{Accounts, Balance, Reading, Totals};
+use crate::dtype::Dtype::Float32;
 use crate::energy::Total;
 use crate::layout::Run;
 use crate::measure::Measure;
@@ -11,8 +12,9 @@ use crate::message::Reader;
 use crate::random::Key;
 use crate::simd::{Vector, inlined};
 use crate::sketch::Sketches;
+use crate::strided::Strided;
 use crate::tile::Work;
-use crate::tiling::{ACROSS, Tile, Window};
+use crate::tiling::{ACROSS, SIDE, Tile, Window};
 
 /// Room for one tile of all that a job handles.
 #[derive(Zeroable)]
@@ -74,8 +76,7 @@ impl<V: Vector> Survey<V> {
     #[inline(always)]
     pub fn add(&mut self, row: Row<V>) {
         self.squares.add(row);
-        self.least =
-            self.least.least_size(row[0].least_size(row[1]).least_size(row[2].least_size(row[3])));
+        self.least = self.least.least_size(row);
     }
 
     /// The rows are also in the `tile`.
@@ -88,20 +89,42 @@ impl<V: Vector> Survey<V> {
     }
 }
 
+/// Fills the `tile` with so many `rows` times a `factor`.
+#[inline(always)]
+fn copy<V: Vector>(
+    rows: impl Fn(usize) -> Row<V>,
+    factor: f32,
+    tile: &mut Tile,
+    height: usize,
+) -> Input {
+    V::call(inlined!(move || {
+        let mut survey = Survey::<V>::new();
+        for row in 0..height.min(SIDE) {
+            let values = times(rows(row), factor);
+            survey.add(values);
+            set(tile, row, values);
+        }
+        survey.finish(tile, height)
+    }))
+}
+
 impl Job<'_, '_> {
     /// Makes the gradient's tile the input.
     #[inline(always)]
     pub fn read_gradient<V: Vector>(&mut self, window: Window) -> Input {
         let (Source { dtype, bytes, factor }, input) = (self.gradient, &mut self.scratch.input);
-        let found = window.run::<V, _>(inlined!(move |window: Window| {
-            let mut survey = Survey::<V>::new();
-            for row in 0..window.height {
-                let values = times(read_row(dtype, bytes, window.row(row)), factor);
-                survey.add(values);
-                set(input, row, values);
+        let found = match window.is_wide() && dtype == Float32 && !bytes.is_empty() {
+            true => {
+                let rows = Strided::<_, ACROSS>::new(bytes, window);
+                let row =
+                    inlined!(move |row| read_row(Float32, rows.row(row).as_flattened(), 0..SIDE));
+                copy::<V>(row, factor, input, window.height)
             }
-            survey.finish(input, window.height)
-        }));
+            false => {
+                let row = inlined!(move |row| read_row(dtype, bytes, window.row(row)));
+                copy::<V>(row, factor, input, window.height)
+            }
+        };
         self.outcome.measure.gradient_energy += found.energy;
         if let Some(Sketcher { sketches, key, .. }) = &mut self.sketcher {
             let key = key.child(self.run.place_of(&window) as u64);

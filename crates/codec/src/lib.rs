@@ -63,6 +63,7 @@ mod settings;
 mod simd;
 mod sketch;
 mod state;
+mod strided;
 mod tile;
 mod tiling;
 

@@ -5,9 +5,9 @@
 
 use bytemuck::Zeroable;
 
-use crate::bits::ones;
+use crate::bits::{ones, places};
 use crate::memory::Row;
-use crate::simd::{LANES, Line, SHORTS, Vector, unrolled};
+use crate::simd::{LANES, Line, SHORTS, Vector, inlined, unrolled};
 use crate::tiling::{ACROSS, SIDE, Window};
 
 /// For each row, a bit for each live value.
@@ -15,7 +15,7 @@ pub type Rows = [u64; SIDE];
 
 const MOST_VECTORS: usize = SIDE * SIDE / SHORTS;
 
-/// A tile's live values, one after another, as shorts. There is room to spare for a row.
+/// A tile as shorts: row by row, or with its live values one after another. There is room to spare.
 #[derive(Zeroable)]
 pub struct Gathered([Line; MOST_VECTORS + 3]);
 
@@ -25,24 +25,22 @@ impl Gathered {
         self.0.first_chunk_mut().expect("all but the spare")
     }
 
-    /// Undoes [`Mask::gather`] for each row in turn, which has these `live` places,
-    ///, starting `at` zero. Places that are not live
-    /// get any finite values.
     #[inline(always)]
-    pub fn scatter<V: Vector>(&self, live: u64, at: &mut usize) -> Row<V> {
-        let mut values = [V::splat(0.0); ACROSS];
-        let from = &bytemuck::cast_slice::<_, i16>(&self.0)[*at..][..SIDE + LANES];
-        *at += live.count_ones() as usize;
-        if live & live.wrapping_add(1) == 0 {
-            unrolled!(|i| values[i] = V::from_shorts(&from.as_chunks().0[i]));
-        } else {
-            unrolled!(|i| {
-                let next = from[(live & ones(LANES * i)).count_ones() as usize..].first_chunk();
-                values[i] = V::from_shorts(next.expect("room for a row"))
-                    .expand((live >> (LANES * i)) as u16);
-            });
-        }
-        values
+    pub fn vector<V: Vector>(&self, row: usize, i: usize) -> V {
+        V::from_shorts(&bytemuck::cast_slice(&self.0)[ACROSS * row + i])
+    }
+
+    #[inline(always)]
+    pub fn set_row<V: Vector>(&mut self, row: usize, [a, b, c, d]: Row<V>) {
+        self.0[2 * row].0 = a.round_to_shorts(b).to_array();
+        self.0[2 * row + 1].0 = c.round_to_shorts(d).to_array();
+    }
+
+    /// The room of so many shorts.
+    #[inline(always)]
+    fn at<const N: usize>(&mut self, start: usize) -> &mut [i16; N] {
+        let shorts: &mut [i16] = bytemuck::cast_slice_mut(&mut self.0);
+        shorts[start % (SIDE * SIDE)..].first_chunk_mut().expect("room to spare")
     }
 }
 
@@ -103,36 +101,54 @@ impl Mask {
         self.count != (self.live_rows.count_ones() * self.live_columns.count_ones()) as usize
     }
 
-    /// Rounds the live values of the `rows` to shorts, and fills their last vector with zeros.
+    /// Moves the live values together, and fills their last vector with zeros. All others must be zero.
     #[inline(always)]
-    pub fn gather<V: Vector>(&self, mut rows: impl FnMut(usize) -> Row<V>, to: &mut Gathered) {
+    pub fn gather<V: Vector>(&self, shorts: &mut Gathered) {
         if self.is_prefix {
-            for row in 0..self.height() {
-                let [a, b, c, d] = rows(row);
-                to.0[2 * row].0 = a.round_to_shorts(b).to_array();
-                to.0[2 * row + 1].0 = c.round_to_shorts(d).to_array();
-            }
             return;
         }
-        let (to, mut at) = (bytemuck::cast_slice_mut::<_, i16>(&mut to.0), 0);
-        for row in 0..self.height() {
-            let (mut values, live) = (rows(row), self.rows[row]);
-            if live & live.wrapping_add(1) != 0 {
-                unrolled!(|i| values[i] = values[i].compress((live >> (LANES * i)) as u16));
-            }
-            let room: &mut [i16; SIDE + LANES] =
-                to[at..].first_chunk_mut().expect("no value moves up");
-            unrolled!(|pair in 0, 1| {
-                let shorts = values[2 * pair].round_to_shorts(values[2 * pair + 1]).to_words();
-                let halves: [[i16; LANES]; 2] = bytemuck::cast(shorts);
-                unrolled!(|half in 0, 1| {
-                    let before = (live & ones(LANES * (2 * pair + half))).count_ones() as usize;
-                    room[before..][..LANES].copy_from_slice(&halves[half]);
+        V::call(inlined!(move || {
+            let mut to = 0;
+            for row in places(self.live_rows) {
+                let live = self.rows[row];
+                if live & live.wrapping_add(1) == 0 {
+                    *shorts.at::<SIDE>(to) = *shorts.at(SIDE * row);
+                    to += live.count_ones() as usize;
+                    continue;
+                }
+                unrolled!(|i| {
+                    let (from, lanes) =
+                        (*shorts.at(SIDE * row + LANES * i), (live >> (LANES * i)) as u16);
+                    V::compress(&from, lanes, shorts.at(to));
+                    to += lanes.count_ones() as usize;
                 });
-            });
-            at += live.count_ones() as usize;
+            }
+            *shorts.at(to) = [0; SHORTS];
+        }))
+    }
+
+    /// Undoes that. What is not live may then hold anything.
+    #[inline(always)]
+    pub fn scatter<V: Vector>(&self, shorts: &mut Gathered) {
+        if self.is_prefix {
+            return;
         }
-        to[at..][..SHORTS].fill(0);
+        V::call(inlined!(move || {
+            let mut from = self.count;
+            for row in places(self.live_rows.reverse_bits()) {
+                let (row, live) = (SIDE - 1 - row, self.rows[SIDE - 1 - row]);
+                if live & live.wrapping_add(1) == 0 {
+                    from -= live.count_ones() as usize;
+                    *shorts.at::<SIDE>(SIDE * row) = *shorts.at(from);
+                    continue;
+                }
+                unrolled!(|i in 3, 2, 1, 0| {
+                    let lanes = (live >> (LANES * i)) as u16;
+                    from -= lanes.count_ones() as usize;
+                    *shorts.at(SIDE * row + LANES * i) = V::expand(shorts.at(from), lanes);
+                });
+            }
+        }))
     }
 }
 

@@ -91,13 +91,6 @@ pub fn product<V: Vector>(mut a: Row<V>, b: Row<V>) -> Row<V> {
     a
 }
 
-/// `a + factor * b`
-#[inline(always)]
-pub fn plus<V: Vector>(mut a: Row<V>, factor: f32, b: Row<V>) -> Row<V> {
-    unrolled!(|i| a[i] = b[i].mul_add(V::splat(factor), a[i]));
-    a
-}
-
 #[inline(always)]
 pub fn to_floats<V: Vector>([a, b, c, d]: Row<V>) -> [f32; SIDE] {
     bytemuck::cast([a.to_array(), b.to_array(), c.to_array(), d.to_array()])
@@ -204,22 +197,24 @@ pub fn stream_bytes<V: Vector>(bytes: &mut [u8], values: Range<usize>, row: V) {
 /// Asks for the next tile of a gradient and its accounts, a row at a time. A core tracks few misses
 /// at once, so these requests are spread through the arithmetic on the tile before.
 pub struct Ahead {
-    /// For each buffer the next row's address, and the bytes of a stride and of a quarter of a row.
-    buffers: [(*const u8, usize, usize); 3],
-    rows_left: usize,
+    /// For each buffer the first row's address, and the bytes from one row to the next.
+    buffers: [(*const u8, usize); 3],
+    rows: Range<usize>,
 }
 
 impl Ahead {
-    pub const NOTHING: Self = Self { buffers: [(std::ptr::null(), 0, 0); _], rows_left: 0 };
+    pub const NOTHING: Self = Self { buffers: [(std::ptr::null(), 0); _], rows: 0..0 };
 
     /// Each buffer comes with the size of its values, which for the last is 1.
     #[inline(always)]
     pub fn new(buffers: [(usize, &[u8], Window); 3], rows: usize) -> Self {
-        let buffers = buffers.map(|(size, bytes, Window { start, stride, width, .. })| {
-            let size = if bytes.is_empty() { 0 } else { size };
-            (bytes.as_ptr().wrapping_add(start * size), stride * size, width * size / 4)
+        // An address that is not mapped would cost a walk through the page tables.
+        static NOWHERE: [Line; ACROSS + 1] = [Line([0.0; _]); _];
+        let buffers = buffers.map(|(size, bytes, Window { start, stride, .. })| match bytes {
+            [] => (NOWHERE.as_ptr().cast(), 0),
+            _ => (bytes.as_ptr().wrapping_add(start * size), stride * size),
         });
-        Self { buffers, rows_left: rows }
+        Self { buffers, rows: 0..rows }
     }
 
     /// For a pass that comes to this `row`, and so is to fetch a quarter of a tile.
@@ -232,17 +227,13 @@ impl Ahead {
 
     #[inline(always)]
     pub fn fetch_row(&mut self) {
-        if self.rows_left == 0 {
-            return;
-        }
-        self.rows_left -= 1;
+        let Some(row) = self.rows.next() else { return };
         unrolled!(|buffer in 0, 1, 2| {
-            let (row, stride, quarter_len) = &mut self.buffers[buffer];
+            let (first, stride) = self.buffers[buffer];
             // A row that starts within a line has that from the tile before.
-            for quarters in if buffer == 2 { 4 } else { 1 }..5 {
-                prefetch(row.wrapping_add(quarters * *quarter_len).wrapping_sub(1));
+            for line in 1..=if buffer == 2 { 1 } else { ACROSS } {
+                prefetch(first.wrapping_add(row * stride + line * size_of::<Line>() - 1));
             }
-            *row = row.wrapping_add(*stride);
         });
     }
 }

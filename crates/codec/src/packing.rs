@@ -25,7 +25,7 @@ impl<'a, V: Vector> Packer<'a, V> {
     /// The `symbols` must fit in so many `bits`.
     #[inline(always)]
     pub fn push(&mut self, symbols: V, bits: u32) {
-        self.word = self.word.or(symbols.short_shift_left(self.filled));
+        self.word = self.word.or(symbols.short_shift_left(self.filled)).pinned();
         self.filled += bits;
         if self.filled >= WORD_BITS {
             let room = self.bytes.split_off_mut(..size_of::<Line>()).expect("its packed length");
@@ -40,11 +40,10 @@ impl<'a, V: Vector> Packer<'a, V> {
 
     #[inline(always)]
     pub fn finish(self) {
-        let halves = self.bytes.as_chunks_mut::<{ PLANE_LEN / 2 }>().0;
-        for (half, bytes) in (0..2 * self.filled).zip(halves) {
-            // As a float, each pair of lanes is then 0 or 2.
-            let lanes = self.word.shift_right(place_of(half)).shift_left(30).and(V::splat(2.0));
-            *bytes = (!lanes.zero_lanes()).to_le_bytes();
+        for (bit, plane) in (0..self.filled).zip(self.bytes.as_chunks_mut::<PLANE_LEN>().0) {
+            let odd = self.word.shift_left(WORD_BITS - 1 - bit);
+            let signs = [odd.shift_left(WORD_BITS).signs(), odd.signs()];
+            *plane = bytemuck::cast(signs);
         }
     }
 }
@@ -86,20 +85,21 @@ impl<'a, V: Vector> Unpacker<'a, V> {
         rarely();
         let bytes = self.bytes;
         V::call(inlined!(move || {
-            let mut word = V::splat_bits(0);
-            for (half, bytes) in (0..).zip(bytes.as_chunks::<{ PLANE_LEN / 2 }>().0) {
-                word =
-                    word.or(
-                        V::splat_bits(1 << place_of(half)).clear_lanes(!u16::from_le_bytes(*bytes))
-                    );
+            // These take each lane's bit of its half of a plane to the top.
+            let raisers: [u16; SHORTS] = const {
+                let (mut raisers, mut lane) = ([0; _], 0);
+                while lane < SHORTS {
+                    raisers[lane] = 0x8000 >> (lane / 2);
+                    lane += 1;
+                }
+                raisers
+            };
+            let (raisers, mut word) = (V::from_words(&bytemuck::cast(raisers)), V::splat_bits(0));
+            for &plane in bytes.as_chunks::<PLANE_LEN>().0.iter().rev() {
+                let raised = V::splat_bits(u32::from_le_bytes(plane)).short_mul(raisers);
+                word = word.short_add(word).or(raised.short_shift_right(WORD_BITS - 1));
             }
             word
         }))
     }
-}
-
-/// Where the bits of half a plane lie in a pair of lanes.
-#[inline(always)]
-fn place_of(half: u32) -> u32 {
-    half / 2 + half % 2 * WORD_BITS
 }

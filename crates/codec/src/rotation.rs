@@ -9,9 +9,11 @@
 //! The signs are quarters, so each transform keeps the norm, and no value can pass that. The
 //! inverse has its signs last, and so works on values of a quarter the size.
 
+use bytemuck::{Pod, Zeroable, cast_ref};
+
 use crate::memory::Ahead;
 use crate::random::Key;
-use crate::simd::{Line, SHORTS, Vector, inlined, unrolled};
+use crate::simd::{Line, SHORTS, Shorts, Vector, inlined, unrolled};
 
 /// The most vectors.
 pub const MOST: usize = 128;
@@ -22,8 +24,8 @@ const GROUP: usize = 16;
 /// A draw picks one of so many places in a table.
 const PLACES: usize = 32;
 
-#[derive(Clone, Copy)]
-#[repr(align(64))]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
 struct Factors([i16; SHORTS]);
 
 /// In units of 2^-15. Exact quarters would give ties, which all round up, and so a bias.
@@ -96,7 +98,7 @@ fn near_pass<V: Vector, const UNDOES: bool>(
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
         let lines = &mut lines[(group * GROUP).min(len - GROUP)..][..GROUP];
-        transform::<V, UNDOES, false>(lines, inlined!(|k| k), key.draw(group as u64));
+        transform::<V::Register, UNDOES, false>(lines, inlined!(|k| k), key.draw(group as u64));
         ahead.fetch_row();
     }
 }
@@ -114,17 +116,17 @@ fn far_pass<V: Vector, const UNDOES: bool>(
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
         let place = inlined!(|k: usize| (((group + k * groups) * pace) >> 16) % MOST);
-        transform::<V, UNDOES, true>(lines, place, key.draw(group as u64));
+        transform::<V::Register, UNDOES, true>(lines, place, key.draw(group as u64));
         ahead.fetch_row();
     }
 }
 
 /// Rotates one group, whose vectors lie at these places.
 ///
-/// A transform down 16 vectors is one within each four of them, and one across those fours. Four
-/// vectors fit in the registers of AVX2, and a group does not.
+/// Only the deal joins a vector's registers. So each side of it is done for one register of all 16
+/// vectors at a time, which is as much as AVX2 can hold.
 #[inline(always)]
-fn transform<V: Vector, const UNDOES: bool, const IS_FAR: bool>(
+fn transform<R: Shorts, const UNDOES: bool, const IS_FAR: bool>(
     lines: &mut [Line],
     place: impl Fn(usize) -> usize,
     draw: u64,
@@ -132,77 +134,77 @@ fn transform<V: Vector, const UNDOES: bool, const IS_FAR: bool>(
     let [outer, inner] = [draw as usize % PLACES, (draw >> 8) as usize % PLACES];
     let (turns, outer, inner) =
         (&TURNS[outer..][..GROUP / 2], &QUARTERS[outer..][..GROUP], &QUARTERS[inner..][..GROUP]);
-    let factors = inlined!(|factors: &Factors| V::from_words(bytemuck::cast_ref(&factors.0)));
-    // The group's first step, or its last if it is undone.
-    let end = inlined!(|mut vectors: [V; 4], four: usize| {
+    let factors = inlined!(|factors: &Factors, part| R::load_part(cast_ref(factors), part));
+    // The group's first stages, or its last if it is undone, within one four of its vectors.
+    let end = inlined!(|mut vectors: [R; 4], four: usize, part: usize| {
+        let rest = inlined!(|them| if IS_FAR { upper_stage(them) } else { hadamard(them) });
+        vectors = if UNDOES { rest(vectors) } else { vectors };
         if IS_FAR {
             unrolled!(|pair in 0, 1| {
                 let [cosine, sine] = &turns[2 * four + pair];
+                let angle = [factors(cosine, part), factors(sine, part)];
                 [vectors[2 * pair], vectors[2 * pair + 1]] =
-                    turn([vectors[2 * pair], vectors[2 * pair + 1]], [factors(cosine), factors(sine)]);
+                    turn([vectors[2 * pair], vectors[2 * pair + 1]], angle);
             });
         } else {
-            unrolled!(|i| vectors[i] = vectors[i].short_scale(factors(&outer[4 * four + i])));
+            unrolled!(|i| vectors[i] = vectors[i].short_scale(factors(&outer[4 * four + i], part)));
         }
-        vectors
+        if UNDOES { vectors } else { rest(vectors) }
     });
-    let rest = inlined!(|vectors| if IS_FAR { upper_stage(vectors) } else { hadamard(vectors) });
 
-    let mut fours = [[V::splat(0.0); 4]; 4];
-    unrolled!(|four| {
-        let mut vectors = [V::splat(0.0); 4];
-        unrolled!(|i| vectors[i] = V::load(&lines[place(4 * four + i)].0));
-        fours[four] = if UNDOES { hadamard(vectors) } else { rest(end(vectors, four)) };
-    });
-    spill(&mut fours);
-    unrolled!(|i| {
-        let mut vectors = hadamard([fours[0][i], fours[1][i], fours[2][i], fours[3][i]]);
+    let blank = R::load_part(&Line::zeroed(), 0);
+    let (width, mut dealt) = (SHORTS / R::PARTS, [[blank; GROUP]; 2]);
+    unrolled!(|part in 0, 1| if part < R::PARTS {
+        let mut fours = [[blank; 4]; 4];
         unrolled!(|four| {
-            let k = 4 * four + i;
-            // Between them, the two deals cross every bit of a lane's number.
-            let (distance, signs) =
-                (if IS_FAR { k % 8 + k / 8 * 16 } else { 2 * k }, factors(&inner[k]));
-            vectors[four] = match UNDOES {
-                false => vectors[four].short_exchange(distance).short_scale(signs),
-                true => vectors[four].short_scale(signs).short_exchange(distance),
-            };
+            let mut vectors = [blank; 4];
+            unrolled!(|i| vectors[i] = R::load_part(&lines[place(4 * four + i)], part));
+            fours[four] = if UNDOES { hadamard(vectors) } else { end(vectors, four, part) };
         });
-        vectors = hadamard(vectors);
-        unrolled!(|four| fours[four][i] = vectors[four]);
+        unrolled!(|i| {
+            let vectors = hadamard([fours[0][i], fours[1][i], fours[2][i], fours[3][i]]);
+            unrolled!(|four| {
+                // Between them, the two deals cross every bit of a lane's number.
+                let k = 4 * four + i;
+                let distance = if IS_FAR { k % 8 + k / 8 * 16 } else { 2 * k };
+                let (to, distance) = (part ^ (distance / width), distance % width);
+                dealt[to][k] = match UNDOES {
+                    false => vectors[four].short_exchange(distance).short_scale(factors(&inner[k], to)),
+                    true => vectors[four].short_scale(factors(&inner[k], part)).short_exchange(distance),
+                };
+            });
+        });
     });
-    spill(&mut fours);
-    unrolled!(|four| {
-        let vectors = if UNDOES { end(rest(fours[four]), four) } else { hadamard(fours[four]) };
-        unrolled!(|i| lines[place(4 * four + i)].0 = vectors[i].to_array());
+    unrolled!(|part in 0, 1| if part < R::PARTS {
+        // The part that was dealt last is still in the registers.
+        let part = R::PARTS - 1 - part;
+        let (dealt, mut fours) = (dealt[part], [[blank; 4]; 4]);
+        unrolled!(|i| fours[i] = hadamard([dealt[i], dealt[4 + i], dealt[8 + i], dealt[12 + i]]));
+        unrolled!(|four| {
+            let vectors = [fours[0][four], fours[1][four], fours[2][four], fours[3][four]];
+            let vectors = if UNDOES { end(vectors, four, part) } else { hadamard(vectors) };
+            unrolled!(|i| vectors[i].store_part(&mut lines[place(4 * four + i)], part));
+        });
     });
 }
 
 #[inline(always)]
-fn hadamard<V: Vector>([a, b, c, d]: [V; 4]) -> [V; 4] {
+fn hadamard<R: Shorts>([a, b, c, d]: [R; 4]) -> [R; 4] {
     upper_stage([a.short_add(b), a.short_sub(b), c.short_add(d), c.short_sub(d)])
 }
 
 #[inline(always)]
-fn upper_stage<V: Vector>([a, b, c, d]: [V; 4]) -> [V; 4] {
+fn upper_stage<R: Shorts>([a, b, c, d]: [R; 4]) -> [R; 4] {
     [a.short_add(c), b.short_add(d), a.short_sub(c), b.short_sub(d)]
 }
 
 /// Mixes two vectors. It is its own transpose.
 #[inline(always)]
-fn turn<V: Vector>([a, b]: [V; 2], [cosine, sine]: [V; 2]) -> [V; 2] {
+fn turn<R: Shorts>([a, b]: [R; 2], [cosine, sine]: [R; 2]) -> [R; 2] {
     [
         a.short_scale(cosine).short_add(b.short_scale(sine)),
         a.short_scale(sine).short_sub(b.short_scale(cosine)),
     ]
-}
-
-/// Stores a group that does not fit in the registers. Left to itself, the compiler would mingle
-/// the phases and spill several times as much.
-#[inline(always)]
-fn spill<V: Vector>(group: &mut [[V; 4]; 4]) {
-    if !V::HOLDS_GROUP {
-        std::hint::black_box(group);
-    }
 }
 
 /// Fewer vectors than a group are turned in pairs, in so many rounds.
@@ -233,7 +235,7 @@ fn rotate_short<V: Vector, const UNDOES: bool>(lines: &mut [Line], key: Key) {
             let signs =
                 SIGNS[key.draw(round as u64) as usize % SIGN_PLACES..].as_chunks::<SHORTS>().0;
             for (line, signs) in lines.iter_mut().zip(signs) {
-                let (vector, signs) = (V::load(&line.0), V::from_words(bytemuck::cast_ref(signs)));
+                let (vector, signs) = (V::load(&line.0), V::from_words(cast_ref(signs)));
                 line.0 = match UNDOES {
                     false => mix_lanes(vector.short_mul(signs)),
                     true => mix_lanes(vector).short_mul(signs),
@@ -267,7 +269,7 @@ fn mix_lanes<V: Vector>(mut vector: V) -> V {
         table
     };
     unrolled!(|stage in 0, 1, 2, 3, 4| {
-        let own = vector.short_scale(V::from_words(bytemuck::cast_ref(&COSINES[stage].0)));
+        let own = vector.short_scale(V::from_words(cast_ref(&COSINES[stage].0)));
         let sine = V::splat_short(LANE_TURNS[stage][1]);
         vector = own.short_add(vector.short_exchange(1 << stage).short_scale(sine));
     });

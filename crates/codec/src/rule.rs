@@ -85,7 +85,14 @@ impl Rule {
 
     /// For a tile that is quantized with this `noise`, which a sparse one has less of than its hop.
     /// This share of the input's energy is `error`.
-    pub fn hold_back(self, terms: Terms, noise: f64, residual: Overlaps, error: f64) -> Terms {
+    #[inline(always)]
+    pub fn hold_back(
+        self,
+        terms: Terms,
+        noise: f64,
+        residual: impl Fn() -> Overlaps,
+        error: f64,
+    ) -> Terms {
         let usual = if self.is_early { 0.0 } else { 1.0 };
         let noisy = ((error - NOISY.start) / (NOISY.end - NOISY.start)).clamp(0.0, 1.0);
         let noisy = if noise < COARSE_NOISE { noisy } else { 0.0 };
@@ -100,6 +107,7 @@ impl Rule {
         // What is held in large steps and released in small ones would pile up in the residual. So
         // the residual must shrink along itself as a repayment would shrink it, whatever the holdback
         // pushes into it. In steady steps `recent` holds much the same, and its release is enough.
+        let residual = residual();
         let push = holdback * residual.input - of_recent * residual.recent;
         let pushed = if residual.itself > 0.0 { push / residual.itself } else { 0.0 };
         Terms {

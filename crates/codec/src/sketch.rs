@@ -6,8 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::memory::{get, product};
 use crate::random::Key;
 use crate::simd::{LANES, Line, Vector, inlined, unrolled};
+use crate::tiling::ACROSS;
 
 /// The energy of a sketch is that of its values to within the root of 2 over this.
 pub const BUCKETS: usize = 128;
@@ -17,7 +19,7 @@ const VECTORS: usize = BUCKETS / LANES;
 
 /// A tile's rows take their signs from so many places in [`SIGNS`].
 const PLACES: usize = 32;
-static SIGNS: [Line; PLACES + VECTORS] = {
+static SIGNS: [Line; PLACES + ACROSS] = {
     let (mut signs, mut i) = ([Line([0.0; _]); _], 0);
     while i < signs.len() * LANES {
         signs[i / LANES].0[i % LANES] = [1.0, -1.0][Key(1).draw(i as u64) as usize % 2];
@@ -44,36 +46,37 @@ impl Sketch {
     #[inline(always)]
     pub(crate) fn add_tile<V: Vector>(&mut self, lines: &[Line], key: Key) {
         V::call(inlined!(move || {
-            let (mut draw, mut sums) = (key.draw(0), [V::splat(0.0); VECTORS]);
+            let (mut draw, first) = (key.draw(0), key.draw(1) as usize);
             let mut next_signs = inlined!(|| {
                 draw = draw.wrapping_mul(0xd134_2543_de82_ef95).wrapping_add(1);
-                &SIGNS[(draw >> 32) as usize % PLACES..][..VECTORS]
+                get::<V>(&SIGNS[(draw >> (64 - PLACES.ilog2())) as usize..], 0)
             });
-            // Two rows fill the buckets. The next two find them with other signs and in other
-            // places, so that a column is spread out.
-            let (pairs, last) = lines.as_chunks::<VECTORS>();
-            for (turn, lines) in pairs.iter().enumerate() {
-                let signs = next_signs();
-                unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {
-                    sums[i] = sums[i].mul_add(V::load(&signs[i].0), V::load(&lines[i].0));
+            // The even rows fill half of the buckets, and the odd rows the others.
+            let rows = lines.as_chunks::<ACROSS>().0;
+            for (parity, rows) in [rows, &rows[1..]].into_iter().enumerate() {
+                let mut sums = [V::splat(0.0); ACROSS];
+                // Each row finds the buckets with other signs and in other places, so that no two
+                // values of a column share one.
+                let mut add = inlined!(|row: &[Line; ACROSS]| {
+                    let signs = next_signs();
+                    unrolled!(|i| sums[i] = sums[i].mul_add(signs[i], V::load(&row[i].0)));
+                    sums = [sums[3].cycle(), sums[0], sums[1], sums[2]];
                 });
-                // All move up. Those that enter a new row move their lanes too, by a Gray code, so
-                // that no two values of a column share a bucket.
-                let distance = 1 << (turn / 4 + 1).trailing_zeros();
-                let [a, b, c, d, e, f, g, h] = sums;
-                sums = [h.exchange(distance), a, b, c, d.exchange(distance), e, f, g];
-            }
-            let signs = [next_signs(), next_signs()];
-            unrolled!(|i in 0, 1, 2, 3, 4, 5, 6, 7| {
-                let line = last.get(i).map_or([0.0; LANES], |line| line.0);
-                sums[i] = sums[i].mul_add(V::load(&signs[0][i].0), V::load(&line)).mul(V::load(&signs[1][i].0));
-            });
-            let (first, buckets) = (key.draw(1) as usize, self.0.as_flattened_mut());
-            for i in 0..VECTORS {
-                let (to, sums) = (LANES * (first.wrapping_add(i) % VECTORS), sums[i].to_array());
-                for lane in 0..LANES {
-                    buckets[to + lane] += f64::from(sums[lane]);
+                let (eights, rest) = rows.as_chunks::<8>();
+                for rows in eights {
+                    unrolled!(|pair| add(&rows[2 * pair]));
                 }
+                for row in rest.iter().step_by(2) {
+                    add(row);
+                }
+                let (sums, buckets) = (product(sums, next_signs()), self.0.as_flattened_mut());
+                unrolled!(|i| {
+                    let to = LANES * (first.wrapping_add(ACROSS * parity + i) % VECTORS);
+                    let sums = sums[i].to_array();
+                    for lane in 0..LANES {
+                        buckets[to + lane] += f64::from(sums[lane]);
+                    }
+                });
             }
         }))
     }

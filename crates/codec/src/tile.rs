@@ -10,7 +10,7 @@ use crate::frame::Frame;
 use crate::grid::Grid;
 use crate::header;
 use crate::mask::{Gathered, Mask};
-use crate::memory::{Ahead, Row, get, only, product, times, to_floats};
+use crate::memory::{Ahead, Row, get, product, times, to_floats};
 use crate::random::Key;
 use crate::rotation::{NORM, rotate};
 use crate::scales::{Codes, Scaled};
@@ -47,42 +47,63 @@ pub struct TileCodec<'a> {
 }
 
 /// What a tile says besides its levels.
-#[derive(Clone, Copy)]
-pub struct Sizes {
+pub struct Sizes<V> {
     size: f64,
     pub factor: Factor,
     pub codes: Codes,
+    columns: Row<V>,
+    /// By row: its scale squared, and its scale times the factor.
+    weights: [f32; SIDE],
+    factors: [f32; SIDE],
 }
 
-impl Sizes {
+impl<V: Vector> Sizes<V> {
     #[inline(always)]
     fn new(bytes: &[u8], codes: Codes) -> Self {
-        let size = header::read(bytes);
-        Self { size, factor: Factor::new(size), codes }
+        let (size, (columns, rows)) = (header::read(bytes), codes.scales::<V>());
+        let (factor, weights) = (Factor::new(size), to_floats(product(rows, rows)));
+        Self { size, factor, codes, columns, weights, factors: to_floats(times(rows, factor.rest)) }
     }
 
-    /// Gives `each` of the first `height` rows that a tile decodes to, once it has been unrotated.
-    /// Returns their energy. The frame's pass must have our factor.
+    /// Begins a pass over the rows that a tile decodes to, once it has been unrotated.
     #[inline(always)]
-    pub fn expand<V: Vector>(
-        &self,
-        (frame, height): (Frame<'_>, usize),
-        shorts: &Gathered,
-        mut each: impl FnMut(usize, Row<V>),
-    ) -> f64 {
-        let (mut squares, mut at) = (Total::new(), 0);
-        let (columns, rows) = self.codes.scales::<V>();
-        let by_row = inlined!(|factors: Row<V>| to_floats(product(rows, factors)));
-        let (weights, factors) = (by_row(rows), by_row([V::splat(self.factor.rest); _]));
+    pub fn expand(&self) -> Expansion<'_, V> {
+        let Self { columns, factor, .. } = *self;
         let nudges = times(columns, NUDGE);
-        for row in 0..height.min(SIDE) {
-            let mut values = shorts.scatter::<V>(frame.live(row), &mut at);
-            unrolled!(|i| values[i] = values[i].mul_add(columns[i], nudges[i]));
-            let values = only(values, frame.live(row));
-            squares.add_times(values, weights[row]);
-            each(row, times(frame.shift(values, self.factor), factors[row]));
-        }
-        f64::from(squares.get()) * self.size * self.size
+        Expansion { sizes: self, columns, nudges, factor, squares: Total::new() }
+    }
+}
+
+pub struct Expansion<'a, V> {
+    sizes: &'a Sizes<V>,
+    columns: Row<V>,
+    nudges: Row<V>,
+    factor: Factor,
+    squares: Total<V>,
+}
+
+impl<V: Vector> Expansion<'_, V> {
+    /// Gives `each` vector of the next row, with its index. The frame's pass must have our factor.
+    #[inline(always)]
+    pub fn row(
+        &mut self,
+        (frame, row): (Frame<'_>, usize),
+        shorts: &Gathered,
+        mut each: impl FnMut(usize, V),
+    ) {
+        let (weight, factor) = (self.sizes.weights[row], V::splat(self.sizes.factors[row]));
+        unrolled!(|i| {
+            let values = shorts.vector::<V>(row, i);
+            let values = frame.only(row, i, values.mul_add(self.columns[i], self.nudges[i]));
+            self.squares.take_times(i, values, weight);
+            each(i, frame.shift(values, self.factor).mul(factor));
+        });
+    }
+
+    /// Of the rows so far.
+    #[inline(always)]
+    pub fn energy(&self) -> f64 {
+        f64::from(self.squares.get()) * self.sizes.size * self.sizes.size
     }
 }
 
@@ -123,19 +144,18 @@ impl<'a> TileCodec<'a> {
         (Work { tile, shorts }, ahead): (&mut Work, &mut Ahead),
         (size, columns): (f64, Row<V>),
         bytes: &mut [u8],
-    ) -> Sizes {
+    ) -> Sizes<V> {
         let (codes, energy) = Codes::fit::<V>(tile, columns, self.mask, self.scaled);
         let (dither, vectors) = (self.key.draw(u64::MAX), self.mask.vectors());
         // The gain varies a little, or a value that recurs would always be rounded the same way.
         let gain = (NORM - f32::from(dither as u8) * 2.0) / energy.sqrt();
         V::call(inlined!(|| {
             let (columns, rows) = codes.inverses::<V>(gain);
-            let divided = inlined!(|row: usize| {
-                ahead.fetch_at(row);
-                times(product(get(tile, row), columns), rows[row])
-            });
-            self.mask.gather::<V>(divided, shorts);
+            for row in 0..self.mask.height() {
+                shorts.set_row(row, times(product(get::<V>(tile, row), columns), rows[row]));
+            }
         }));
+        self.mask.gather::<V>(shorts);
         rotate::<V, false>(shorts.lines(), vectors, self.key, ahead);
         let (scales, packed) = bytes[header::LEN..].split_at_mut(self.scaled.len());
         codes.write(self.scaled, scales);
@@ -154,7 +174,7 @@ impl<'a> TileCodec<'a> {
         bytes: &[u8],
         shorts: &mut Gathered,
         ahead: &mut Ahead,
-    ) -> Sizes {
+    ) -> Sizes<V> {
         let (scales, packed) = bytes[header::LEN..].split_at(self.scaled.len());
         self.grid.unpack::<V>(packed, &mut shorts.lines()[..self.mask.vectors()]);
         let sizes = Sizes::new(bytes, Codes::read(self.scaled, scales));
@@ -165,5 +185,6 @@ impl<'a> TileCodec<'a> {
     #[inline(always)]
     fn unrotate<V: Vector>(&self, shorts: &mut Gathered, ahead: &mut Ahead) {
         rotate::<V, true>(shorts.lines(), self.mask.vectors(), self.key, ahead);
+        self.mask.scatter::<V>(shorts);
     }
 }

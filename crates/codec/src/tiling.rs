@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Line, Vector, inlined};
+use crate::simd::{LANES, Line};
 
 /// The most rows and the most columns of a tile.
 pub const SIDE: usize = 64;
@@ -117,19 +117,15 @@ impl Window {
         (self.height - 1) * self.width + self.last_width
     }
 
-    /// For a tile of 64 x 64 values: the same, with those numbers as constants.
     #[inline(always)]
-    pub fn whole(self) -> Self {
-        Self { height: SIDE, width: SIDE, last_width: SIDE, ..self }
+    pub fn is_wide(&self) -> bool {
+        self.last_width == SIDE
     }
 
-    /// Runs a `pass`, which must be [`inlined!`], in a call of its own. A whole tile has its own copy.
+    /// For a tile whose rows all have 64 values: the same, with that number as a constant.
     #[inline(always)]
-    pub fn run<V: Vector, T>(self, mut pass: impl FnMut(Self) -> T) -> T {
-        match self.len() == SIDE * SIDE {
-            true => V::call(inlined!(move || pass(self.whole()))),
-            false => V::call(inlined!(move || pass(self))),
-        }
+    pub fn wide(self) -> Self {
+        Self { width: SIDE, last_width: SIDE, ..self }
     }
 
     /// Where it lies if tiles are stored one after another.

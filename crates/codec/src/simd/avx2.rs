@@ -2,9 +2,9 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::cast;
+use bytemuck::{cast, cast_mut, cast_ref};
 
-use super::{Kernel, LANES, Line, SHORTS, Vector};
+use super::{Kernel, LANES, Line, SHORTS, Shorts, Vector, unrolled};
 
 pub fn is_available() -> bool {
     is_x86_feature_detected!("avx2")
@@ -98,26 +98,100 @@ fn in_order([low, high]: [__m256i; 2]) -> Avx2 {
     ])))
 }
 
-const EIGHT: [i32; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
-
-/// For a bit of each of eight `lanes`: where `compress` takes each lane from, or else where `expand` does.
+/// Compresses eight shorts, by a bit for each of the `lanes`, or else expands them.
 #[inline(always)]
-fn places(lanes: u8, expands: usize) -> __m256i {
-    static PLACES: [[[u8; 8]; 2]; 256] = {
+fn moved(shorts: &[i16], lanes: u8, expands: usize) -> [i16; 8] {
+    #[repr(align(16))]
+    struct Orders([[[u8; 16]; 256]; 2]);
+    static ORDERS: Orders = {
         let (mut table, mut i) = ([[[0; _]; _]; _], 0);
-        while i < 256 * 8 {
-            let (lanes, lane) = (i / 8, i % 8);
-            let rank = (lanes & ((1_usize << lane) - 1)).count_ones();
-            (table[lanes][0][rank as usize], table[lanes][1][lane]) = (lane as u8, rank as u8);
+        while i < 256 * 16 {
+            let (lanes, byte) = (i / 16, i % 16);
+            let rank = 2 * (lanes & ((1_usize << (byte / 2)) - 1)).count_ones() as usize + byte % 2;
+            (table[0][lanes][rank], table[1][lanes][byte]) = (byte as u8, rank as u8);
             i += 1;
         }
-        table
+        Orders(table)
     };
-    avx2!(_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(cast(PLACES[usize::from(lanes)][expands]))))
+    let shorts: [i16; 8] = *shorts.first_chunk().expect("eight shorts");
+    cast(avx2!(_mm_shuffle_epi8(cast(shorts), cast(ORDERS.0[expands][usize::from(lanes)]))))
+}
+
+/// Half of a vector.
+#[derive(Clone, Copy)]
+struct Register(__m256i);
+
+impl Shorts for Register {
+    const PARTS: usize = 2;
+
+    #[inline(always)]
+    fn load_part(line: &Line, part: usize) -> Self {
+        Self(cast_ref::<_, [__m256i; 2]>(line)[part])
+    }
+
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, part: usize) {
+        cast_mut::<_, [__m256i; 2]>(line)[part] = self.0;
+    }
+
+    #[inline(always)]
+    fn short_add(self, other: Self) -> Self {
+        Self(avx2!(_mm256_add_epi16(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn short_sub(self, other: Self) -> Self {
+        Self(avx2!(_mm256_sub_epi16(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn short_scale(self, other: Self) -> Self {
+        Self(avx2!(_mm256_mulhrs_epi16(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn short_exchange(self, distance: usize) -> Self {
+        let near = avx2!(_mm256_shuffle_epi8(self.0, cast([exchanged_shorts(distance % 8); 2])));
+        Self(cast(avx2!(exchange(cast(near), distance / 8 * 4))))
+    }
+}
+
+impl Shorts for Avx2 {
+    const PARTS: usize = 1;
+
+    #[inline(always)]
+    fn load_part(line: &Line, _: usize) -> Self {
+        Self::load(&line.0)
+    }
+
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, _: usize) {
+        line.0 = self.to_array();
+    }
+
+    #[inline(always)]
+    fn short_add(self, other: Self) -> Self {
+        both_as_integers!(_mm256_add_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_sub(self, other: Self) -> Self {
+        both_as_integers!(_mm256_sub_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_scale(self, other: Self) -> Self {
+        both_as_integers!(_mm256_mulhrs_epi16, self, other)
+    }
+
+    #[inline(always)]
+    fn short_exchange(self, distance: usize) -> Self {
+        self.shuffle_bytes(exchanged_shorts(distance % 8)).exchange(distance / 8 * 4)
+    }
 }
 
 impl Vector for Avx2 {
-    const HOLDS_GROUP: bool = false;
+    type Register = Register;
 
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
@@ -148,11 +222,37 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn stream(self, to: &mut Line) {
-        // SAFETY: `to` is two aligned registers, and `run` has the instruction and fences it.
-        unsafe {
-            _mm256_stream_ps(to.0.as_mut_ptr(), self.0[0]);
-            _mm256_stream_ps(to.0.as_mut_ptr().add(LANES / 2), self.0[1]);
+        /// The intrinsic would take a register for each half's address.
+        #[inline]
+        #[target_feature(enable = "avx2")]
+        fn stream([low, high]: [__m256; 2], to: &mut Line) {
+            // SAFETY: `to` is two aligned registers, and `run` fences the stores.
+            unsafe {
+                std::arch::asm!(
+                    "vmovntps [{0}], {1}",
+                    "vmovntps [{0} + 32], {2}",
+                    in(reg) to,
+                    in(ymm_reg) low,
+                    in(ymm_reg) high,
+                    options(nostack, preserves_flags),
+                );
+            }
         }
+        avx2!(stream(self.0, to))
+    }
+
+    #[inline(always)]
+    fn pinned(self) -> Self {
+        #[inline]
+        #[target_feature(enable = "avx2")]
+        fn pinned(mut lanes: __m256) -> __m256 {
+            // SAFETY: there is no instruction.
+            unsafe {
+                std::arch::asm!("/* {0} */", inout(ymm_reg) lanes, options(nomem, nostack, preserves_flags));
+            }
+            lanes
+        }
+        both!(pinned, self)
     }
 
     #[inline(always)]
@@ -189,9 +289,16 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn zero_lanes(self) -> u16 {
         let ([low, high], zero) = (self.0, Self::splat(0.0).0[0]);
-        let low = avx2!(_mm256_movemask_ps(_mm256_cmp_ps::<_CMP_EQ_OQ>(low, zero)));
-        let high = avx2!(_mm256_movemask_ps(_mm256_cmp_ps::<_CMP_EQ_OQ>(high, zero)));
-        (low | high << 8) as u16
+        Self(avx2!([
+            _mm256_cmp_ps::<_CMP_EQ_OQ>(low, zero),
+            _mm256_cmp_ps::<_CMP_EQ_OQ>(high, zero)
+        ]))
+        .signs()
+    }
+
+    #[inline(always)]
+    fn signs(self) -> u16 {
+        avx2!(_mm256_movemask_ps(self.0[0]) | _mm256_movemask_ps(self.0[1]) << 8) as u16
     }
 
     #[inline(always)]
@@ -273,10 +380,18 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn least_size(self, other: Self) -> Self {
-        let sizes = Self::splat_bits(u32::MAX >> 1);
-        let (ours, theirs) = (self.and(sizes), other.and(sizes));
-        both!(_mm256_min_ps, ours, theirs)
+    fn least_size(mut self, others: [Self; 4]) -> Self {
+        unrolled!(|i| {
+            let size = others[i].and(Self::splat_bits(u32::MAX >> 1));
+            self = both_as_integers!(_mm256_min_epu32, self, size);
+        });
+        self
+    }
+
+    #[inline(always)]
+    fn cycle(self) -> Self {
+        let sources = Self(cast([[1, 2, 3, 4, 5, 6, 7, 0_i32]; 2]));
+        both_as_integers!(_mm256_permutevar8x32_epi32, self, sources)
     }
 
     #[inline(always)]
@@ -315,17 +430,7 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn pack_bytes(self, next: Self) -> Self {
         let [a, b, c, d]: [__m256i; 4] = cast([self.0, next.0]);
-        in_order(avx2!([_mm256_packus_epi16(a, b), _mm256_packus_epi16(c, d)]))
-    }
-
-    #[inline(always)]
-    fn short_add(self, other: Self) -> Self {
-        both_as_integers!(_mm256_add_epi16, self, other)
-    }
-
-    #[inline(always)]
-    fn short_sub(self, other: Self) -> Self {
-        both_as_integers!(_mm256_sub_epi16, self, other)
+        in_order(avx2!([_mm256_packs_epi16(a, b), _mm256_packs_epi16(c, d)]))
     }
 
     #[inline(always)]
@@ -336,11 +441,6 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn short_mul_high(self, other: Self) -> Self {
         both_as_integers!(_mm256_mulhi_epi16, self, other)
-    }
-
-    #[inline(always)]
-    fn short_scale(self, other: Self) -> Self {
-        both_as_integers!(_mm256_mulhrs_epi16, self, other)
     }
 
     #[inline(always)]
@@ -371,40 +471,15 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn short_exchange(self, distance: usize) -> Self {
-        self.shuffle_bytes(exchanged_shorts(distance % 8)).exchange(distance / 8 * 4)
+    fn compress(shorts: &[i16; LANES], lanes: u16, to: &mut [i16; LANES]) {
+        let [low, high] = lanes.to_le_bytes();
+        to[..8].copy_from_slice(&moved(shorts, low, 0));
+        to[low.count_ones() as usize..][..8].copy_from_slice(&moved(&shorts[8..], high, 0));
     }
 
     #[inline(always)]
-    fn compress(self, lanes: u16) -> Self {
+    fn expand(shorts: &[i16; LANES], lanes: u16) -> [i16; LANES] {
         let [low, high] = lanes.to_le_bytes();
-        let count = avx2!(_mm256_set1_epi32(low.count_ones() as i32));
-        Self(avx2!({
-            // The upper half's lanes follow the lower's, and wrap round.
-            let later =
-                _mm256_permutevar8x32_epi32(places(high, 0), _mm256_sub_epi32(cast(EIGHT), count));
-            let (first, next) = (
-                _mm256_permutevar8x32_ps(self.0[0], places(low, 0)),
-                _mm256_permutevar8x32_ps(self.0[1], later),
-            );
-            [_mm256_blendv_ps(next, first, cast(_mm256_cmpgt_epi32(count, cast(EIGHT)))), next]
-        }))
-    }
-
-    #[inline(always)]
-    fn expand(self, lanes: u16) -> Self {
-        let [low, high] = lanes.to_le_bytes();
-        let count = avx2!(_mm256_set1_epi32(low.count_ones() as i32));
-        Self(avx2!({
-            let next = _mm256_blendv_ps(
-                self.0[0],
-                self.0[1],
-                cast(_mm256_cmpgt_epi32(count, cast(EIGHT))),
-            );
-            [
-                _mm256_permutevar8x32_ps(self.0[0], places(low, 1)),
-                _mm256_permutevar8x32_ps(next, _mm256_add_epi32(places(high, 1), count)),
-            ]
-        }))
+        cast([moved(shorts, low, 1), moved(&shorts[low.count_ones() as usize..], high, 1)])
     }
 }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, LANES, Line, SHORTS, Vector, avx2};
+use super::{Kernel, LANES, Line, SHORTS, Shorts, Vector, avx2};
 
 pub fn is_available() -> bool {
     avx2::is_available()
@@ -44,8 +44,43 @@ fn first(bytes: usize) -> u64 {
     if bytes < 64 { (1 << bytes) - 1 } else { u64::MAX }
 }
 
+impl Shorts for Avx512 {
+    const PARTS: usize = 1;
+
+    #[inline(always)]
+    fn load_part(line: &Line, _: usize) -> Self {
+        Self::load(&line.0)
+    }
+
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, _: usize) {
+        line.0 = self.to_array();
+    }
+
+    #[inline(always)]
+    fn short_add(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_add_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_sub(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_sub_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_scale(self, other: Self) -> Self {
+        Self(cast(avx512!(_mm512_mulhrs_epi16(cast(self.0), cast(other.0)))))
+    }
+
+    #[inline(always)]
+    fn short_exchange(self, distance: usize) -> Self {
+        let near = if distance % 2 == 1 { distance % 8 } else { 0 };
+        self.shuffle_bytes(avx2::exchanged_shorts(near)).exchange((distance - near) / 2)
+    }
+}
+
 impl Vector for Avx512 {
-    const HOLDS_GROUP: bool = true;
+    type Register = Self;
 
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
@@ -76,6 +111,20 @@ impl Vector for Avx512 {
     fn stream(self, to: &mut Line) {
         // SAFETY: `to` is one aligned vector, and `run` has the instruction and fences it.
         unsafe { _mm512_stream_ps(to.0.as_mut_ptr(), self.0) }
+    }
+
+    #[inline(always)]
+    fn pinned(self) -> Self {
+        #[inline]
+        #[target_feature(enable = "avx512f")]
+        fn pinned(mut lanes: __m512) -> __m512 {
+            // SAFETY: there is no instruction.
+            unsafe {
+                std::arch::asm!("/* {0} */", inout(zmm_reg) lanes, options(nomem, nostack, preserves_flags));
+            }
+            lanes
+        }
+        Self(avx512!(pinned(self.0)))
     }
 
     #[inline(always)]
@@ -117,18 +166,25 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn signs(self) -> u16 {
+        avx512!(_mm512_movepi32_mask(cast(self.0)))
+    }
+
+    #[inline(always)]
     fn clear_lanes(self, lanes: u16) -> Self {
         Self(avx512!(_mm512_maskz_mov_ps(!lanes, self.0)))
     }
 
     #[inline(always)]
-    fn compress(self, lanes: u16) -> Self {
-        Self(avx512!(_mm512_mask_compress_ps(self.0, lanes, self.0)))
+    fn compress(shorts: &[i16; LANES], lanes: u16, to: &mut [i16; LANES]) {
+        let wide = avx512!(_mm512_cvtepi16_epi32(cast(*shorts)));
+        *to = cast(avx512!(_mm512_cvtepi32_epi16(_mm512_mask_compress_epi32(wide, lanes, wide))));
     }
 
     #[inline(always)]
-    fn expand(self, lanes: u16) -> Self {
-        Self(avx512!(_mm512_mask_expand_ps(self.0, lanes, self.0)))
+    fn expand(shorts: &[i16; LANES], lanes: u16) -> [i16; LANES] {
+        let wide = avx512!(_mm512_cvtepi16_epi32(cast(*shorts)));
+        cast(avx512!(_mm512_cvtepi32_epi16(_mm512_mask_expand_epi32(wide, lanes, wide))))
     }
 
     #[inline(always)]
@@ -196,8 +252,19 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn least_size(self, other: Self) -> Self {
-        Self(avx512!(_mm512_range_ps::<0b1010>(self.0, other.0)))
+    fn least_size(self, [a, b, c, d]: [Self; 4]) -> Self {
+        const LEAST: i32 = 0b1010;
+        Self(avx512!({
+            let (first, second) =
+                (_mm512_range_ps::<LEAST>(a.0, b.0), _mm512_range_ps::<LEAST>(c.0, d.0));
+            _mm512_min_ps(self.0, _mm512_min_ps(first, second))
+        }))
+    }
+
+    #[inline(always)]
+    fn cycle(self) -> Self {
+        let sources = cast([1, 2, 3, 4, 5, 6, 7, 0, 9, 10, 11, 12, 13, 14, 15, 8_i32]);
+        Self(avx512!(_mm512_permutexvar_ps(sources, self.0)))
     }
 
     #[inline(always)]
@@ -225,17 +292,7 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn pack_bytes(self, next: Self) -> Self {
-        in_order(avx512!(_mm512_packus_epi16(cast(self.0), cast(next.0))))
-    }
-
-    #[inline(always)]
-    fn short_add(self, other: Self) -> Self {
-        Self(cast(avx512!(_mm512_add_epi16(cast(self.0), cast(other.0)))))
-    }
-
-    #[inline(always)]
-    fn short_sub(self, other: Self) -> Self {
-        Self(cast(avx512!(_mm512_sub_epi16(cast(self.0), cast(other.0)))))
+        in_order(avx512!(_mm512_packs_epi16(cast(self.0), cast(next.0))))
     }
 
     #[inline(always)]
@@ -246,11 +303,6 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn short_mul_high(self, other: Self) -> Self {
         Self(cast(avx512!(_mm512_mulhi_epi16(cast(self.0), cast(other.0)))))
-    }
-
-    #[inline(always)]
-    fn short_scale(self, other: Self) -> Self {
-        Self(cast(avx512!(_mm512_mulhrs_epi16(cast(self.0), cast(other.0)))))
     }
 
     #[inline(always)]
@@ -276,12 +328,6 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn short_shift_right(self, count: u32) -> Self {
         Self(cast(avx512!(_mm512_srlv_epi16(cast(self.0), _mm512_set1_epi16(count as i16)))))
-    }
-
-    #[inline(always)]
-    fn short_exchange(self, distance: usize) -> Self {
-        let near = if distance % 2 == 1 { distance % 8 } else { 0 };
-        self.shuffle_bytes(avx2::exchanged_shorts(near)).exchange((distance - near) / 2)
     }
 
     #[inline(always)]

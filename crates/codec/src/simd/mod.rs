@@ -24,11 +24,26 @@ pub const SHORTS: usize = 2 * LANES;
 #[repr(C, align(64))]
 pub struct Line(pub [f32; LANES]);
 
+/// What a rotation does to shorts, in a whole vector or in one register of it. Sums wrap.
+pub trait Shorts: Copy {
+    /// So many of these make a vector.
+    const PARTS: usize;
+
+    fn load_part(line: &Line, part: usize) -> Self;
+    fn store_part(self, line: &mut Line, part: usize);
+    fn short_add(self, other: Self) -> Self;
+    fn short_sub(self, other: Self) -> Self;
+    /// `self * other + (1 << 14) >> 15`
+    fn short_scale(self, other: Self) -> Self;
+    /// Short `i` takes the value of short `i ^ distance`, which must be one of ours.
+    fn short_exchange(self, distance: usize) -> Self;
+}
+
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to
 /// `pack_halves` treat each lane as a `u32`.
-pub trait Vector: Copy {
-    /// Whether 16 vectors fit in the registers, with room to work on them.
-    const HOLDS_GROUP: bool;
+pub trait Vector: Shorts {
+    /// A vector is one of these, or two.
+    type Register: Shorts;
 
     /// Runs `work`, which must be [`inlined!`], in a real call. That keeps rare work out of
     /// a kernel's loop, and lets a kernel share one copy of long work.
@@ -40,21 +55,30 @@ pub trait Vector: Copy {
     /// Stores past the cache. Nothing may touch `to` again before a [`fence`], which [`run`] ends with.
     fn stream(self, to: &mut Line);
 
+    /// Has the vector computed here, and hides how. The compiler would put a running total off to
+    /// its loop's end, and spill all the terms until then.
+    fn pinned(self) -> Self;
+
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
     fn mul(self, other: Self) -> Self;
     /// `self * factor + term`
     fn mul_add(self, factor: Self, term: Self) -> Self;
-    /// The smaller of the two sizes. It may be anything if either is NaN.
-    fn least_size(self, other: Self) -> Self;
+    /// The least of ourselves, which must not be negative, and the sizes of the `others`. It may be
+    /// anything if any is NaN.
+    fn least_size(self, others: [Self; 4]) -> Self;
     /// Only the lowest three bits of a place count.
     fn look_up(table: &[f32; 8], places: &[u8; LANES]) -> Self;
     /// Adds the upper half of the lanes to the lower until one is left.
     fn sum(self) -> f32;
     /// Lane `i` takes the value of lane `i ^ distance`.
     fn exchange(self, distance: usize) -> Self;
+    /// In each run of eight lanes, every lane takes the value of the next, and the last of the first.
+    fn cycle(self) -> Self;
     /// A bit for each lane that is zero, of either sign.
     fn zero_lanes(self) -> u16;
+    /// Each lane's sign bit.
+    fn signs(self) -> u16;
     /// Makes each lane zero whose bit is set.
     fn clear_lanes(self, lanes: u16) -> Self;
 
@@ -81,17 +105,13 @@ pub trait Vector: Copy {
     fn from_shorts(shorts: &[i16; LANES]) -> Self;
     /// Each byte becomes a short.
     fn from_signed_bytes(bytes: &[u8; SHORTS]) -> Self;
-    /// Our shorts as bytes, and then `next`'s. They must be from 0 to 255.
+    /// Our shorts as the nearest signed bytes, and then `next`'s.
     fn pack_bytes(self, next: Self) -> Self;
 
     // These work on shorts, and wrap.
-    fn short_add(self, other: Self) -> Self;
-    fn short_sub(self, other: Self) -> Self;
     fn short_mul(self, other: Self) -> Self;
     /// `self * other >> 16`
     fn short_mul_high(self, other: Self) -> Self;
-    /// `self * other + (1 << 14) >> 15`
-    fn short_scale(self, other: Self) -> Self;
     fn short_min(self, other: Self) -> Self;
     fn short_max(self, other: Self) -> Self;
     /// The products, added in pairs to 32 bits.
@@ -99,8 +119,6 @@ pub trait Vector: Copy {
     fn short_shift_left(self, count: u32) -> Self;
     /// Fills with zeros.
     fn short_shift_right(self, count: u32) -> Self;
-    /// Short `i` takes the value of short `i ^ distance`.
-    fn short_exchange(self, distance: usize) -> Self;
 
     #[inline(always)]
     fn splat_short(value: i16) -> Self {
@@ -124,33 +142,10 @@ pub trait Vector: Copy {
         }
     }
 
-    /// Moves the lanes whose bits are set to the front. The others may hold anything.
-    #[inline(always)]
-    fn compress(self, lanes: u16) -> Self {
-        if lanes & lanes.wrapping_add(1) == 0 {
-            return self;
-        }
-        let (from, mut to, mut next) = (self.to_array(), [0.0; LANES], 0);
-        for lane in 0..LANES {
-            to[next % LANES] = from[lane];
-            next += usize::from(lanes >> lane & 1);
-        }
-        Self::load(&to)
-    }
-
-    /// Undoes `compress`. The lanes whose bits are not set may hold anything.
-    #[inline(always)]
-    fn expand(self, lanes: u16) -> Self {
-        if lanes & lanes.wrapping_add(1) == 0 {
-            return self;
-        }
-        let (from, mut to, mut next) = (self.to_array(), [0.0; LANES], 0);
-        for lane in 0..LANES {
-            to[lane] = from[next % LANES];
-            next += usize::from(lanes >> lane & 1);
-        }
-        Self::load(&to)
-    }
+    /// Writes the shorts whose bits are set, and then anything.
+    fn compress(shorts: &[i16; LANES], lanes: u16, to: &mut [i16; LANES]);
+    /// Undoes that. The shorts whose bits are not set may be anything.
+    fn expand(shorts: &[i16; LANES], lanes: u16) -> [i16; LANES];
 
     #[inline(always)]
     fn from_words(bytes: &[u8; 4 * LANES]) -> Self {
@@ -276,8 +271,8 @@ pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;

@@ -7,7 +7,8 @@ use std::array::from_fn;
 
 use half::f16;
 
-use super::{Kernel, LANES, Line, SHORTS, Vector};
+use super::{Kernel, LANES, Line, SHORTS, Shorts, Vector};
+use crate::bits::places;
 
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     kernel.run::<Portable>()
@@ -43,8 +44,42 @@ impl Portable {
     }
 }
 
+impl Shorts for Portable {
+    const PARTS: usize = 1;
+
+    #[inline(always)]
+    fn load_part(line: &Line, _: usize) -> Self {
+        Self::load(&line.0)
+    }
+
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, _: usize) {
+        line.0 = self.to_array();
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_add(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::wrapping_add)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_sub(self, other: Self) -> Self {
+        self.zip_shorts(other, i16::wrapping_sub)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_scale(self, other: Self) -> Self {
+        self.zip_shorts(other, |a, b| ((i32::from(a) * i32::from(b) + (1 << 14)) >> 15) as i16)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn short_exchange(self, distance: usize) -> Self {
+        Self::of_shorts(|i| self.shorts()[i ^ distance])
+    }
+}
+
 impl Vector for Portable {
-    const HOLDS_GROUP: bool = false;
+    type Register = Self;
 
     #[inline(never)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
@@ -69,6 +104,11 @@ impl Vector for Portable {
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn stream(self, to: &mut Line) {
         to.0 = self.0;
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn pinned(self) -> Self {
+        self
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -107,8 +147,25 @@ impl Vector for Portable {
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn signs(self) -> u16 {
+        (0..LANES).map(|i| u16::from(self.0[i].is_sign_negative()) << i).sum()
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn clear_lanes(self, lanes: u16) -> Self {
         Self(from_fn(|i| if lanes >> i & 1 == 0 { self.0[i] } else { 0.0 }))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn compress(shorts: &[i16; LANES], lanes: u16, to: &mut [i16; LANES]) {
+        to.iter_mut().zip(places(lanes.into())).for_each(|(to, lane)| *to = shorts[lane]);
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn expand(shorts: &[i16; LANES], lanes: u16) -> [i16; LANES] {
+        let mut to = [0; LANES];
+        shorts.iter().zip(places(lanes.into())).for_each(|(&short, lane)| to[lane] = short);
+        to
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -176,8 +233,13 @@ impl Vector for Portable {
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn least_size(self, other: Self) -> Self {
-        Self(from_fn(|i| self.0[i].abs().min(other.0[i].abs())))
+    fn least_size(self, others: [Self; 4]) -> Self {
+        Self(from_fn(|i| others.iter().fold(self.0[i], |least, other| least.min(other.0[i].abs()))))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn cycle(self) -> Self {
+        Self(from_fn(|i| self.0[i / 8 * 8 + (i + 1) % 8]))
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -204,17 +266,9 @@ impl Vector for Portable {
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn pack_bytes(self, next: Self) -> Self {
-        Self(bytemuck::cast([self, next].map(|it| it.shorts().map(|short| short as u8))))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn short_add(self, other: Self) -> Self {
-        self.zip_shorts(other, i16::wrapping_add)
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn short_sub(self, other: Self) -> Self {
-        self.zip_shorts(other, i16::wrapping_sub)
+        Self(bytemuck::cast(
+            [self, next].map(|it| it.shorts().map(|short| short.clamp(-128, 127) as u8)),
+        ))
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -225,11 +279,6 @@ impl Vector for Portable {
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn short_mul_high(self, other: Self) -> Self {
         self.zip_shorts(other, |a, b| ((i32::from(a) * i32::from(b)) >> 16) as i16)
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn short_scale(self, other: Self) -> Self {
-        self.zip_shorts(other, |a, b| ((i32::from(a) * i32::from(b) + (1 << 14)) >> 15) as i16)
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
@@ -257,10 +306,5 @@ impl Vector for Portable {
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn short_shift_right(self, count: u32) -> Self {
         Self::of_shorts(|i| (self.shorts()[i] as u16 >> count) as i16)
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn short_exchange(self, distance: usize) -> Self {
-        Self::of_shorts(|i| self.shorts()[i ^ distance])
     }
 }

@@ -176,23 +176,42 @@ pub struct Pool {
     free: Mutex<Free>,
     /// A peer chooses the sizes of the frames that it sends, and so could fill any pool.
     limit_bytes: usize,
+    /// What usual steps may leave in it. A flush leaves far more.
+    usual_bytes: usize,
 }
 
 #[derive(Default)]
 struct Free {
     by_size: HashMap<usize, Vec<Arc<[u8]>>>,
+    /// Those that have lain here since [`Pool::take_idle`] was last called.
+    idle: HashMap<usize, Vec<Arc<[u8]>>>,
     bytes: usize,
 }
 
 impl Free {
     fn take(&mut self, size: usize) -> Option<Arc<[u8]>> {
-        self.by_size.get_mut(&size)?.pop().inspect(|_| self.bytes -= size)
+        let mut lists = [&mut self.by_size, &mut self.idle].into_iter();
+        lists.find_map(|it| it.get_mut(&size)?.pop()).inspect(|_| self.bytes -= size)
     }
 }
 
 impl Pool {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { free: Mutex::default(), limit_bytes }
+        Self { free: Mutex::default(), limit_bytes, usual_bytes: limit_bytes }
+    }
+
+    pub fn with_usual_bytes(self, usual_bytes: usize) -> Self {
+        Self { usual_bytes, ..self }
+    }
+
+    /// If it holds more than usual, gives up the buffers that nobody has used since the last call.
+    pub fn take_idle(&self) -> Vec<Arc<[u8]>> {
+        let free = &mut *self.free.lock();
+        if free.bytes <= self.usual_bytes {
+            return Vec::new();
+        }
+        let idle = std::mem::replace(&mut free.idle, std::mem::take(&mut free.by_size));
+        idle.into_values().flatten().inspect(|buffer| free.bytes -= buffer.len()).collect()
     }
 
     /// A frame whose payload is yet to be written.
@@ -260,6 +279,17 @@ mod tests {
             (&b"sum"[..], vec![0, 7, 999])
         );
         assert!(pool.frame(Label { droppers: 2, ..label }, 3).split().is_none());
+    }
+
+    #[test]
+    fn a_pool_that_holds_more_than_usual_gives_up_only_what_a_round_did_not_use() {
+        let pool = Arc::new(Pool::new(usize::MAX).with_usual_bytes(5000));
+        let round = |size| {
+            drop(pool.frame(LABEL, size - HEADER_BYTES));
+            Vec::from_iter(pool.take_idle().iter().map(|buffer| buffer.len()))
+        };
+        let given_up = [1024, 512, 512, 8192, 8192, 1024, 1024].map(round);
+        assert_eq!(given_up.map(|sizes| sizes.iter().sum::<usize>()), [0, 0, 0, 0, 1536, 8192, 0]);
     }
 
     #[test]

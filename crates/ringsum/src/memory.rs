@@ -3,7 +3,9 @@
 
 use std::fs::read_to_string;
 use std::path::Path;
+use std::sync::Arc;
 
+use rustix::mm::{Advice, madvise};
 use rustix::process::{Resource, getrlimit};
 
 /// The least that the machine, our control groups and our own limits leave. `None` if none says.
@@ -13,6 +15,18 @@ pub fn free_bytes() -> Option<u64> {
         Some(getrlimit(resource).current?.saturating_sub(field("/proc/self/status", used)? << 10))
     });
     own.into_iter().chain([machine, free_in_control_groups()]).flatten().min()
+}
+
+/// Frees a buffer, and returns its pages to the system. The allocator would keep those of a flush,
+/// which are as many as a gradient's, for good.
+pub fn give_back(mut buffer: Arc<[u8]>) {
+    let Some(bytes) = Arc::get_mut(&mut buffer) else { return };
+    let page = rustix::param::page_size();
+    let Some(bytes) = bytes.get_mut(bytes.as_ptr().align_offset(page)..) else { return };
+    // SAFETY: these whole pages are ours alone, and the advice only makes them zeros.
+    _ = unsafe {
+        madvise(bytes.as_mut_ptr().cast(), bytes.len() / page * page, Advice::LinuxDontNeed)
+    };
 }
 
 fn free_in_control_groups() -> Option<u64> {

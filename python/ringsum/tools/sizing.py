@@ -5,10 +5,8 @@ from dataclasses import dataclass
 # All in gradients. In a flush, one step's messages are as large as the gradient itself.
 # The residual has two versions, each in float32 with a second account of one byte a value.
 _RESIDUAL = 2.5
-_SUMS = 1
-_LOCAL_SUM = 1
+_SUMS = _LOCAL_SUM = _OWED_SUM = _HISTORY = 1
 _WIDEST_MESSAGES = 1.3
-_HISTORY = 1
 _SKIPPED_STEPS = 2
 
 # Below these, a buffer is sized for quick steps and not by the gradient.
@@ -58,6 +56,7 @@ def memory(
         "sums": _SUMS * gradient,
         "local sum": is_replica * _LOCAL_SUM * gradient,
         "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
+        "owed sum": (bits < 32) * _OWED_SUM * gradient,
         "history": max(_HISTORY * gradient, _LEAST_HISTORY_BYTES),
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),

@@ -224,8 +224,12 @@ impl Node {
     fn tidy_up(&self) {
         // To unmap a flush's gigabytes under our lock would hold up the heartbeats.
         let spent = std::mem::take(&mut *self.workspace.read().spent.lock());
-        if !spent.is_empty() {
-            self.runtime.spawn_blocking(move || drop(spent));
+        let idle = self.pool.take_idle();
+        if !spent.is_empty() || !idle.is_empty() {
+            self.runtime.spawn_blocking(move || {
+                drop(spent);
+                idle.into_iter().for_each(crate::memory::give_back);
+            });
         }
     }
 

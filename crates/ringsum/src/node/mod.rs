@@ -205,9 +205,10 @@ impl Node {
                 timer: Notify::new(),
                 serving_history: Semaphore::new(1),
                 // A step holds its whole result, and the wider messages that are on their way.
-                pool: Arc::new(Pool::new(
-                    (4 * result_bytes).min(gradient_bytes / 8 * 9) + (16 << 20),
-                )),
+                pool: Arc::new(
+                    Pool::new(gradient_bytes / 8 * 9 + (16 << 20))
+                        .with_usual_bytes(4 * result_bytes + (16 << 20)),
+                ),
                 epoch: Instant::now(),
                 runtime: Handle::current(),
                 stop: CancellationToken::new(),

@@ -71,8 +71,8 @@ struct Evidence {
     sent: Vec<Option<Duration>>,
     /// By sender.
     received: BTreeMap<usize, Duration>,
-    /// Whether any flow within our rack was slow, if there are such. Otherwise its uplink is to blame.
-    is_slow_in_rack: Option<bool>,
+    /// The longest delay of a flow within our rack, if there are such flows.
+    in_rack: Option<Duration>,
     implicates_us: bool,
 }
 
@@ -81,15 +81,17 @@ impl Evidence {
         self.received.is_empty() && self.sent.iter().all(Option::is_none)
     }
 
-    /// The delay that most flows of one direction have reached.
+    /// The delay that most flows of one direction have reached. A slow link delays those within its
+    /// rack about as much. If they are far quicker, the rack's uplink is to blame.
     fn delay(&self) -> Option<Duration> {
         let of_most = |mut delays: Vec<Duration>| {
             delays.sort_unstable();
             delays.into_iter().nth_back(self.sent.len() / 2)
         };
         let sent = of_most(self.sent.iter().flatten().copied().collect());
+        let longest = self.sent.iter().flatten().chain(self.received.values()).max()?;
         sent.max(of_most(self.received.values().copied().collect()))
-            .filter(|_| !self.sent.is_empty() && self.is_slow_in_rack != Some(false))
+            .filter(|_| !self.sent.is_empty() && self.in_rack.is_none_or(|it| it > *longest / 3))
     }
 }
 
@@ -151,9 +153,9 @@ impl SlowLink {
     }
 
     /// Call it before a flow within our rack is noted.
-    pub fn note_rackmate(&mut self, round: u64, has_delayed: bool) {
+    pub fn note_rackmate(&mut self, round: u64, delay: Duration) {
         if let Some(evidence) = self.evidence_of(round) {
-            *evidence.is_slow_in_rack.get_or_insert_default() |= has_delayed;
+            evidence.in_rack = evidence.in_rack.max(Some(delay));
         }
     }
 
@@ -486,10 +488,19 @@ mod tests {
     #[test]
     fn a_link_is_not_suspected_unless_a_flow_within_its_rack_was_slow_too() {
         let mut link = SlowLink::default();
-        link.note_rackmate(7, false);
+        link.note_rackmate(7, Duration::ZERO);
         assert!(!link.note_sent(7, vec![Some(SECOND), Some(SECOND), None], 0.0, SECOND));
-        link.note_rackmate(7, true);
+        link.note_rackmate(7, SECOND);
         assert!(link.note_received(7, 1, SECOND, SECOND));
+    }
+
+    /// In a long round, delayed acknowledgements alone keep a healthy flow busy for seconds.
+    #[test]
+    fn nor_if_the_flows_that_leave_its_rack_were_far_slower() {
+        let mut link = SlowLink::default();
+        link.note_rackmate(7, 2 * SECOND);
+        let delays = [10, 10, 2, 2].map(|seconds| Some(seconds * SECOND));
+        assert!(!link.note_sent(7, delays.into(), 0.0, SECOND));
     }
 
     #[test]

@@ -90,7 +90,8 @@ impl Inquiry {
             let delay = summary.traffic.delay(flow, summary.shortest_wait_s, stakes);
             delays.push(delay.filter(|&delay| delay >= least));
             if is_rackmate(consensus, flow.to) {
-                self.link.note_rackmate(round, matches!(delays.last(), Some(Some(_))));
+                self.link
+                    .note_rackmate(round, delays.last().copied().flatten().unwrap_or_default());
             }
             if let Some(&Some(delay)) = delays.last() {
                 consensus.send(flow.to, Body::HeldUp { round, delay });
@@ -119,7 +120,7 @@ impl Inquiry {
             return;
         }
         if is_rackmate(consensus, sender) {
-            self.link.note_rackmate(round, true);
+            self.link.note_rackmate(round, delay);
         }
         if self.link.note_received(round, sender, delay, now) {
             consensus.ask_after_store(now);

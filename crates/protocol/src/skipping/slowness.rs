@@ -96,7 +96,10 @@ impl Slowness {
         let spell = &mut self.spell;
         (spell.strikes, spell.total) = (spell.strikes + 1, spell.total.saturating_add(delay));
         spell.last_delays = [spell.last_delays[1], delay];
-        if spell.strikes < LEAST_STRIKES || spell.total < LEAST_STRIKES * stakes.patience(1) {
+        let is_slow =
+            spell.strikes >= LEAST_STRIKES && spell.total >= LEAST_STRIKES * stakes.patience(1);
+        // Turns are counted in rounds, whose length is unknown until two have committed.
+        if !is_slow || stakes.period.is_zero() {
             return;
         }
         let rounds = delay.min(spell.last_delays[0]).div_duration_f64(stakes.period).min(1e6);
@@ -157,6 +160,17 @@ mod tests {
             count(&mut slow, round, 0.75, 0.8);
         }
         assert!(uneven.delay().is_none() && slow.delay().is_some());
+    }
+
+    #[test]
+    fn a_trainer_that_is_late_before_the_rings_pace_is_known_soon_has_a_turn() {
+        let (mut slowness, unknown) =
+            (Slowness::default(), Stakes { members: 48, ..Stakes::default() });
+        for round in 0..2 {
+            slowness.note_skipped(round, &Summary::default(), unknown, Duration::ZERO);
+            slowness.note_gradient(round, unknown, PERIOD);
+        }
+        assert!(slowness.turn().is_none_or(|turn| turn < 200), "{:?}", slowness.turn());
     }
 
     /// Expected to fail: journal/bugs/some-slow-workers-still-stall-the-ring.md.

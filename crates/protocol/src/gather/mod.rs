@@ -41,6 +41,8 @@ pub struct Contribution {
 struct Wait {
     round: u64,
     until: Duration,
+    /// When we heard of it.
+    since: Duration,
 }
 
 /// The collective that has no answer yet.
@@ -67,19 +69,21 @@ pub struct Gatherer {
     open: Open,
     /// By index, since word of the next collective may overtake the answer to this one.
     slow: BTreeMap<u64, Wait>,
+    /// When our caller last waited for something that comes before the open collective.
+    held_until: Duration,
     post: Post,
 }
 
 impl Gatherer {
     pub(crate) fn new(rank: usize, tree: CommitTree) -> Self {
-        let (answered, answer, open, slow, post) = Default::default();
-        Self { rank, members: tree.members(), tree, answered, answer, open, slow, post }
+        let (answered, answer, open, slow, held_until, post) = Default::default();
+        Self { rank, members: tree.members(), tree, answered, answer, open, slow, held_until, post }
     }
 
     /// The caller is before `round`. A call that is made again keeps its first contribution.
     pub(crate) fn contribute(&mut self, given: Contribution, round: u64, now: Duration) {
         if given.index == self.answered && !std::mem::replace(&mut self.open.has_called, true) {
-            let wait = Wait { round, until: now.saturating_add(given.timeout) };
+            let wait = Wait { round, since: now, until: now.saturating_add(given.timeout) };
             self.open.unannounced = Some((wait, now + SLOW_AFTER.min(given.timeout)));
             self.open.own = Some(Share::of(self.rank, given.part, given.values));
             self.offer_if_complete();
@@ -92,7 +96,7 @@ impl Gatherer {
             Body::Slow { round, time_left } if index.wrapping_sub(self.answered) <= 1 => {
                 self.announce(
                     index,
-                    Wait { round, until: now.saturating_add(time_left) },
+                    Wait { round, since: now, until: now.saturating_add(time_left) },
                     from,
                     now,
                 );
@@ -107,6 +111,7 @@ impl Gatherer {
             Body::Answer(share)
                 if self.tree.parent(self.rank) == Some(from) && share.fits(self.members) =>
             {
+                self.held_until = now;
                 self.pass_down(share);
             }
             Body::Awaiting(ranks) if ranks.fits(self.members) => {
@@ -186,10 +191,22 @@ impl Gatherer {
     }
 
     /// Why our own caller ends the run, if it does. It waits for the outcome of `awaited_round`.
-    pub(crate) fn own_fault(&self, awaited_round: Option<u64>, now: Duration) -> Option<Reason> {
+    ///
+    /// A caller is not late for the time that an earlier answer or outcome took to reach it.
+    pub(crate) fn own_fault(
+        &mut self,
+        awaited_round: Option<u64>,
+        now: Duration,
+    ) -> Option<Reason> {
+        if awaited_round.is_some() {
+            self.held_until = now;
+        }
         let wait = self.slow.get(&self.answered).filter(|_| !self.open.has_called)?;
         let has_passed = awaited_round >= Some(wait.round);
-        has_passed.then_some(Reason::Passed).or((now >= wait.until).then_some(Reason::Late))
+        let least = if self.held_until > wait.since { SLOW_AFTER } else { Duration::ZERO };
+        let allowed = (wait.until - wait.since).max(least);
+        let is_late = now.saturating_sub(wait.since.max(self.held_until)) >= allowed;
+        has_passed.then_some(Reason::Passed).or(is_late.then_some(Reason::Late))
     }
 
     /// A member that none of our messages has reached since before `time`. While the ring is
@@ -229,5 +246,43 @@ impl Gatherer {
         let is_us = self.slow.contains_key(&self.answered) && !self.open.has_called;
         let beyond = self.open.awaited_beyond.iter().filter(|&(&from, _)| Some(from) != side);
         beyond.flat_map(|(_, ranks)| ranks.iter()).chain(is_us.then_some(self.rank)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The second of two members, which at 1 s hears that a collective has 2 s left.
+    fn told_of(index: u64) -> Gatherer {
+        let mut second = Gatherer::new(1, CommitTree::without_halls(2));
+        let body = Body::Slow { round: 1, time_left: 2 * SECOND };
+        second.receive(0, Message { index, body }, SECOND);
+        second
+    }
+
+    fn late_from(gatherer: &mut Gatherer, now: u32) -> Option<u32> {
+        (now..60).find(|&at| gatherer.own_fault(None, at * SECOND) == Some(Reason::Late))
+    }
+
+    #[test]
+    fn a_caller_is_not_late_for_the_time_that_its_last_answer_was_held_up() {
+        assert_eq!(late_from(&mut told_of(0), 1), Some(3));
+
+        let (mut second, share) = (told_of(1), |rank| Share::of(rank, Vec::new(), None));
+        let given = Contribution { index: 0, part: Vec::new(), values: None, timeout: 9 * SECOND };
+        second.contribute(given, 1, SECOND);
+        let body = Body::Answer(Arc::new(share(0).merge(&share(1))));
+        second.receive(0, Message { index: 0, body }, 5 * SECOND);
+        assert_eq!(late_from(&mut second, 5), Some(7));
+    }
+
+    #[test]
+    fn nor_for_the_time_that_its_last_step_was() {
+        let mut second = told_of(0);
+        assert_eq!(second.own_fault(Some(0), 5 * SECOND), None);
+        assert_eq!(late_from(&mut second, 5), Some(7));
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::numbering::Mark;
 use crate::outlier::Gradients;
+use crate::set::MemberSet;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::Demand;
 use crate::view::{ResultDigest, View};
@@ -79,6 +80,15 @@ impl CommitTree {
     }
 
     /// The member and all those below it.
+    pub fn subtree(&self, member: usize) -> MemberSet {
+        let (mut found, mut next) = (MemberSet::default(), vec![member]);
+        while let Some(rank) = next.pop() {
+            found.insert(rank);
+            next.extend(self.children(rank));
+        }
+        found
+    }
+
     pub fn subtree_size(&self, member: usize) -> usize {
         1 + self.0.get(member).map_or(0, |node| node.descendants)
     }

@@ -5,6 +5,7 @@
 //! at once along the tree of votes, mended where silent members have broken it, and to the
 //! other neighbours a few at a time. In a large ring, that one more member has reported or
 //! acknowledged goes only up the tree, since only the whole count matters to anyone below.
+//! The few pieces of news that the next view waits for skip the pause between two batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -34,6 +35,10 @@ const HELD_FOR: u32 = 16;
 /// Lists that are no longer than this are always sent whole.
 const SHORT_LIST_BYTES: usize = 400;
 
+/// What the next view waits for, in order: somebody is gone, our subtree has reported, we have
+/// acknowledged a successor, and so has our subtree. Each is told at once, and once only.
+type Stages = [bool; 4];
+
 #[derive(Clone, Debug)]
 pub struct Gossip {
     me: usize,
@@ -48,6 +53,10 @@ pub struct Gossip {
     /// Of those that we suspect though they have reported, the one that was told last, and when.
     last_retried: (usize, Duration),
     last_batch: Option<Duration>,
+    /// We and those below us in the tree.
+    subtree: MemberSet,
+    /// As of the last batch.
+    stages: Stages,
     /// The [`Reports::gist`] that our children were last told, and when.
     spread: Option<(u64, Duration)>,
     /// What each neighbour has been told over its present link, and when it was last sent all.
@@ -60,6 +69,8 @@ impl Gossip {
         Self {
             me,
             members: tree.members(),
+            subtree: tree.subtree(me),
+            stages: Stages::default(),
             tree,
             has_news: true,
             stretch: 1,
@@ -109,7 +120,8 @@ impl Gossip {
             batch.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND).min(LONGEST_PAUSE));
         let pause = if self.has_news || self.untold > 0 { batch } else { REPEAT };
         let mut told = BTreeSet::new();
-        if self.last_batch.is_some_and(|at| now < at + pause * self.stretch) {
+        let is_urgent = self.has_news && self.reach_a_stage(reports);
+        if !is_urgent && self.last_batch.is_some_and(|at| now < at + pause * self.stretch) {
             if now >= self.last_retried.1 + RETRY * self.stretch {
                 told.extend(self.retry(reports, now));
             }
@@ -139,6 +151,20 @@ impl Gossip {
         }
         told.extend(self.retry(reports, now));
         told
+    }
+
+    fn reach_a_stage(&mut self, reports: &Reports) -> bool {
+        let (reporters, dead) = (reports.reporters(), reports.dead());
+        let living = || self.subtree.iter().filter(|&rank| !dead.contains(rank));
+        let reached = [
+            reports.gone.len() > 0,
+            living().all(|rank| reporters.contains(rank)),
+            reports.acknowledged_a_successor(self.me),
+            living().all(|rank| reports.acknowledged_a_successor(rank)),
+        ];
+        let before = self.stages;
+        self.stages = std::array::from_fn(|stage| before[stage] || reached[stage]);
+        self.stages != before
     }
 
     /// The suspect to try next. A partition that has healed holds the ring up until each suspicion
@@ -193,6 +219,20 @@ mod tests {
         assert!(batches.iter().all(|told| told.len() <= 1 + FAN_OUT));
         assert_eq!(BTreeSet::from_iter(batches.iter().flatten().copied()), neighbours);
         assert!(batches[10..].iter().all(BTreeSet::is_empty));
+    }
+
+    #[test]
+    fn a_member_tells_its_parent_as_soon_as_all_below_it_have_reported() {
+        let tree = CommitTree::without_halls(256);
+        let (mut gossip, mut reports) = (Gossip::new(1, tree.clone()), Reports::default());
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        let subtree = tree.subtree(1);
+        let tells_parent = subtree.iter().map(|rank| {
+            gossip.has_news = reports.reports.entry(report).or_default().insert(rank);
+            gossip.recipients(&BTreeSet::new(), &reports, Duration::ZERO).contains(&0)
+        });
+        let told = tells_parent.enumerate().filter_map(|(count, tells)| tells.then_some(count));
+        assert_eq!(Vec::from_iter(told), [0, 16]);
     }
 
     #[test]

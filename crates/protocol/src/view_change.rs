@@ -15,7 +15,7 @@ use crate::worth::Stakes;
 
 /// The head start that each group of writers gives the group before it. Groups double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// Lets the reports of the suspects overtake the suspicions, where they are alive after all.
+/// Lets the reports of the silent overtake the suspicions, where they are alive after all.
 const SETTLE: Duration = Duration::from_millis(20);
 /// How long it takes an absent worker to see that the ring is stalled, and to ask for admission.
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
@@ -34,6 +34,8 @@ const SAMPLED_WRITERS: u32 = 4;
 const WATCHERS: u32 = 2;
 /// The eager writers have all had a turn within this time.
 const EAGER_TURNS: Duration = Duration::from_secs(1);
+/// A member that has had no word of the store for this long may be in touch with no writer.
+const LOST_TOUCH_AFTER: Duration = Duration::from_secs(5);
 /// A member calls so many of the missing that follow it in rank, and as many before it.
 const CALLED_EACH_WAY: usize = 2;
 /// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
@@ -93,6 +95,7 @@ pub struct ViewChange {
     tried_store: Option<Duration>,
     tries: u32,
     weighed: Option<Duration>,
+    is_put_off: bool,
     judged: Duration,
 }
 
@@ -126,6 +129,7 @@ impl ViewChange {
             tried_store: None,
             tries: 0,
             weighed: None,
+            is_put_off: false,
             judged: now,
         }
     }
@@ -146,7 +150,13 @@ impl ViewChange {
     pub fn is_due(&mut self, now: Duration) -> bool {
         let is_due = self.weighed.is_none_or(|at| now >= at + self.pause());
         self.weighed = self.weighed.max(is_due.then_some(now));
+        self.is_put_off = !is_due && self.gossip.has_news;
         is_due
+    }
+
+    /// When to weigh news that has come too soon after the last.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.weighed.filter(|_| self.is_put_off).map(|at| at + self.pause())
     }
 
     /// A member's host has refused us. Returns whether to take it for gone.
@@ -332,9 +342,19 @@ impl ViewChange {
             Some(ours) => self.reports.acks[&ours.view.ring].contains(member),
             None => self.reports.acks.is_empty() && self.reports.reporters().contains(member),
         };
+        let heard = heard && !self.may_have_lost_touch(now);
         // Those that seem gone may be behind a firewall, and needed.
         let is_gone = self.reports.gone.contains(member);
         (if is_gone { self.blocked.is_some() } else { !heard }).then_some(member)
+    }
+
+    /// Those that passed the others' reports on to us may all have died since.
+    fn may_have_lost_touch(&self, now: Duration) -> bool {
+        let reporters = self.reports.reporters();
+        self.complete_since.is_some_and(|since| now >= since + LOST_TOUCH_AFTER * self.stretch)
+            && self.blocked.is_none()
+            && self.reports.store.is_none()
+            && self.reports.suspects().iter().any(|rank| reporters.contains(rank))
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view
@@ -359,7 +379,8 @@ impl ViewChange {
                 now >= at.max(since) + pause * self.fragments() * (1 << doublings)
             }
             _ => {
-                let suspected = self.reports.suspects().len() + self.reports.overdue.len();
+                let silent = self.reports.suspicions.standing().count();
+                let suspected = silent + self.reports.overdue.len();
                 let settle = if suspected == 0 { Duration::ZERO } else { SETTLE };
                 self.tries = 0;
                 now >= since + settle + self.head_start() * head_starts(ahead)
@@ -523,6 +544,16 @@ mod tests {
             change.try_store(now).then(|| (now, change.may_write(now, TIMEOUT)))
         };
         (0..1200).filter_map(turn).collect()
+    }
+
+    #[test]
+    fn a_member_whose_informants_have_died_calls_on_those_that_it_has_only_heard_of() {
+        let mut change = ViewChange::new(29, CommitTree::without_halls(30), Duration::ZERO);
+        hear_from(&mut change, 0..30);
+        change.reports.suspicions.raise(Suspicion { suspect: 1, observer: 29 });
+        change.complete_since = Some(Duration::ZERO);
+        let first = (0..1200).map(|tick| tick * TICK).find(|&now| change.probe(now).is_some());
+        assert!(first.is_some_and(|at| at >= TIMEOUT), "{first:?}");
     }
 
     #[test]

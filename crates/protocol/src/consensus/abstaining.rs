@@ -191,7 +191,11 @@ impl Consensus {
 
     /// When to [`tick`](Self::tick) next, if that is to be more exact than the usual interval.
     pub fn deadline(&self) -> Option<Duration> {
-        let Phase::Stepping(_) = self.phase else { return None };
+        match &self.phase {
+            Phase::Stepping(_) => {}
+            Phase::Stopped(change) => return change.deadline(),
+            Phase::Outside => return None,
+        }
         let Skipping { participation, attendance, .. } = &self.skipping;
         let deadlines =
             [attendance.deadline(self.waiting()), participation.abstain_at(), self.give_up_at()];

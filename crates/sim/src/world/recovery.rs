@@ -130,7 +130,10 @@ impl World {
             self.env.stats.refused_restorations += 1;
             self.restart_job();
         } else {
-            let bound = HEALING_BOUND + self.env.scenario.longest_convalescence();
+            let awaits_turns = self.has_stepped(watch) && self.is_whole(&staff);
+            let turns =
+                self.env.scenario.longest_convalescence(awaits_turns.then_some(staff.len()));
+            let bound = HEALING_BOUND + turns;
             promise!("recovery", waited <= bound, "not healed\n{}", self.describe());
         }
     }

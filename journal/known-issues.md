@@ -26,7 +26,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
-| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Left: [a probe that reads far too low](bugs/one-probe-at-half-convicts-a-healthy-link.md), in a flush or behind a narrow uplink; no test, since that reading has not been traced |
+| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Behind a slow uplink, `nor_if_the_flows_that_leave_its_rack_were_far_slower`. Left: [probes that overlap read low](bugs/one-probe-at-half-convicts-a-healthy-link.md), and one reading in a flush is not traced; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
 | [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout` (since removed). Left: the pair, and the overlapped backward pass. Not tried; xfail `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` |
@@ -37,10 +37,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Unchanged. `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
-| [a storm makes a collective late](bugs/a-storm-makes-a-collective-late.md) | The simulator's seed 12885701950 ends a run in lockstep, with no wrong answer | lead/test | new | **open** |
-| five planted bugs escape | `make planted-bugs` fails, since no seed catches these: "closes with no wait for its neighbours", "skipped on its way to a rollback", and the catch-up's "asks again", "no room" and "given a snapshot up". None is of agreement | lead/test | new | **open** |
 | [the smaller of two optimizers](a-holdback-in-each-steps-units.md) | It ends 0.57% above float32's loss, where the target is 0.3% | promise | new | **open**: `tuning={"shrink": 0}` gives 0.32% |
-| the simulator's owed sum | The simulator's backend shares an owed sum out in a flush, and the runtime keeps it | lead/test | caused by a fix | **open** |
 | write-offs with no spike | The accuracy gate's runs, which plant no spike, wrote a tensor's residual off about ten times in 15 runs, aloud | lead/test | new | **open**: Not traced. Those runs passed the gate |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
@@ -78,10 +75,13 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **fixed**: `ids=` or `min_items=` shows a rank's part, and data that declares neither is compared by one batch. `test_a_ranks_part_that_declares_nothing_is_refused_before_any_step` |
 | [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **fixed** where the signal reaches the worker or its loader. **Stock** for a decoder that is killed alone, whose reader ignores its exit code. `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal`, `test_a_decoder_that_is_killed_alone_gives_what_it_gives_under_a_stock_dataloader` |
 | [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **impossible** for a flush that delivers, by conservation. An owed round stops or saves exactly without one. `test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model` |
+| [the simulator's owed sum](rare-schedules-and-escaped-plants.md#the-owed-sum) | The simulator's backend shares an owed sum out in a flush, and the runtime keeps it | lead/test | caused by a fix | **fixed**: Both keep it |
+| [five planted bugs escape](rare-schedules-and-escaped-plants.md#five-plants-escaped) | `make planted-bugs` fails, since no seed catches five of them | lead/test | new | **fixed**: Each has a script that reaches it |
 | [two new seeds](bugs/two-new-seeds-fail-in-the-simulator.md) | The simulator's seeds 17180376314 and 12885411456 fail, at 366eaa30 too | lead/test | new | **fixed**: [The first](bugs/only-a-leaver-has-the-last-step.md) now ends the job in 3 s. [The second](bugs/a-lost-worker-takes-over-a-run-in-lockstep.md) could commit nothing. Each has a script |
 | [write-offs with no spike](stale-debts.md) | Under PyTorch, a healthy run writes off the debt of its first, large gradients | loss | caused by a fix | **fixed**: Debts are kept. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step` |
 | [a false report](a-true-report.md) | `report.error` is off manyfold on tiny or concentrated gradients | wrong | caused by a fix | **fixed**: `test_the_reported_error_is_true_for_tiny_and_concentrated_gradients` |
 | [quiet columns drown](scales-of-low-matrices.md) | A matrix of under 24 rows has no column scales, so Adam ends far from its optimum if columns differ in size | wrong | caused by a fix | **fixed**: `quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size` |
+| [a member loses touch](rare-schedules-and-escaped-plants.md) | A member of a blocked ring whose informants all die tells its caller nothing for long | hang | new | **fixed**: `a_member_whose_informants_have_died_calls_on_those_that_it_has_only_heard_of` |
 | [a leaver promises a round](bugs/a-leaver-promises-a-round.md) | A newcomer waits `step_timeout` for a round that a leaver of its rack was to fetch | hang | caused by a fix | **fixed**: `nobody_waits_for_a_leaver_of_its_machine_to_fetch_a_round` |
 | [an interrupted join spends the name](bugs/an-interrupted-join-spends-the-name.md) | After Ctrl-C in `join`, the next `join` is refused as that of a finished job | crash | caused by a fix | **fixed**: `tests/core/test_interrupts.py` |
 | [a NaN went untold](bugs/a-nan-that-was-found-went-untold.md) | A NaN that was found is missed while a lock is held, and all workers repeat the step. One such batch can end a lone job | crash | new | **fixed**: `a_nan_that_was_found_is_told_while_another_thread_has_the_lock`, `test_a_batch_whose_nan_the_ring_has_refused_is_not_taken_for_a_good_one` |
@@ -452,6 +452,8 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [layers versions set a joiner apart](bugs/layers-versions-set-a-joiner-apart.md) | A joiner differs, and residuals are written off, once a task moves a `state_dict` from an object to a dict | crash | caused by a fix | **fixed**: `test_a_state_dict_that_has_passed_through_a_load_is_described_as_before` |
 | [a pruned export is taken for a shard](bugs/a-pruned-export-was-taken-for-a-shard.md) | Under `fully_shard`, a save of whole weights fails if the function has changed a few of their values | crash | caused by a fix | **fixed**: `whole_weights_with_a_few_values_changed_are_saved` |
 | [a declared objects scheduler is refused](bugs/a-declared-objects-scheduler-was-refused.md) | A new job is refused for a scheduler that a declared object places as it loads | crash | caused by a fix | **fixed**: `test_a_scheduler_that_loses_nothing_is_not_refused` (since removed), case `owned` |
+| [an early straggler starves](rare-schedules-and-escaped-plants.md) | A trainer that is found slow in a ring's first two rounds never counts again | promise | new | **fixed**: `a_trainer_that_is_late_before_the_rings_pace_is_known_soon_has_a_turn` |
+| [a storm makes a collective late](bugs/a-storm-makes-a-collective-late.md) | In lockstep, a worker whose last answer was held up is named as late | promise | new | **fixed**: `a_caller_is_not_late_for_the_time_that_its_last_answer_was_held_up` |
 | [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **fixed**: A leaver asks for no flush, so none is repeated. `test_no_flush_is_made_for_a_leaver_that_has_been_interrupted` |
 | [K53](bugs/spikes-and-pruning-cost-bytes.md) | A large spike sends 18 times the bytes for up to 16 steps, and random pruning 1.6 times | promise | known | **fixed**: A spike costs no bytes, and 30% random pruning under 1.3 times. `test_a_spike_costs_no_more_bytes`, `test_random_pruning_costs_little_more_than_the_entropy_of_its_mask` |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **fixed**: Frameworks flush at the save itself. `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |

@@ -78,6 +78,7 @@ pub enum Order {
     Repeat,
     /// Asks for another copy of the model, and does not wait for it.
     Discard,
+    Rush,
     Close,
     /// Closes once it has been given its next step.
     CloseAfterStep,

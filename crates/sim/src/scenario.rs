@@ -35,6 +35,8 @@ pub struct Scenario {
     /// Consecutive hosts have one address, and so catch up together.
     pub hosts_per_machine: usize,
     pub shares_model: bool,
+    /// Otherwise only one run in four has a model that is copied in slices.
+    pub is_always_sliced: bool,
     /// What history takes a round to be. It sets the number of shards.
     pub result_bytes: usize,
     pub retention: Retention,
@@ -110,6 +112,7 @@ impl Scenario {
             blocks: rng.one_of([1, 2, 5, 16]),
             hosts_per_machine: rng.one_of([1, 1, 2, 4]),
             shares_model: rng.percent(70),
+            is_always_sliced: false,
             result_bytes: rng.one_of([1_000, 100_000, 600_000, 800_000]),
             retention: Retention { budget_bytes: rng.one_of([1, 16, 256]) << 20, rounds: None },
             timing: Timing {
@@ -227,9 +230,16 @@ impl Scenario {
     }
 
     /// Documented: the longest that a slow trainer goes without a gradient that counts.
-    pub fn longest_convalescence(&self) -> Duration {
-        let others = if self.sickness.repeats_work { 100 } else { self.quorum.workers.min(100) };
-        3 * others as u32 * self.compute * u32::from(self.is_sick())
+    /// A straggler is one too, in a `whole_ring` of so many that lacks nothing else.
+    pub fn longest_convalescence(&self, whole_ring: Option<usize>) -> Duration {
+        let is_weighed = self.timing.straggler_wait == StragglerWait::Auto;
+        let others = match whole_ring {
+            _ if self.sickness.repeats_work => 100,
+            _ if self.is_sick() => self.quorum.workers,
+            Some(members) if is_weighed && self.straggler.is_some() => members,
+            _ => 0,
+        };
+        3 * others.min(100) as u32 * self.compute
     }
 
     /// How long a worker may take to give up on a thread.
@@ -252,6 +262,7 @@ impl Scenario {
             quorum: script.quorum,
             racks: 1,
             shares_model: script.shares_model,
+            is_always_sliced: script.is_sliced,
             timing: Timing {
                 heartbeat_timeout: milliseconds(if script.is_patient { 3_000 } else { 500 }),
                 step_timeout: milliseconds(3_000),

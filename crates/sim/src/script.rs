@@ -7,6 +7,7 @@
 //! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
 //! With `patient`, `heartbeat_timeout` is 3 s. With `auto`, that is the `straggler_wait`.
 //! With `lockstep`, the patience is 3 s. With `slow-store`, a call to the store may take 3 s to fail.
+//! With `sliced`, the model is always large enough to be copied in slices.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
@@ -27,6 +28,7 @@
 //! interrupt W                  its trainer takes its gradient back
 //! repeat W                     its next call that loads a model is then interrupted, and made again
 //! discard W                    its script asks for another copy, and computes without waiting for it
+//! rush W                       before its next load it sends a whole gradient, and then gives that up
 //! diverge W                    its next vote is for other bits
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
@@ -74,6 +76,7 @@ pub struct Script {
     pub(crate) is_one_machine: bool,
     pub(crate) is_lockstep: bool,
     pub(crate) has_slow_store: bool,
+    pub(crate) is_sliced: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -112,6 +115,7 @@ pub(crate) enum Deed {
     Interrupt,
     Repeat,
     Discard,
+    Rush,
     Diverge,
     Poison,
     Corrupt,
@@ -153,6 +157,12 @@ pub enum State {
     Counts,
     /// Its `leave` has ended with all its residual handed over or flushed.
     Cleared,
+    /// Its process has not given a copy up for a later one.
+    Steady,
+    /// Its process has asked for a chunk of a copy.
+    Fetches,
+    /// In lockstep: it has ended with word that a worker has closed.
+    ToldOfAClose,
 }
 
 impl FromStr for Script {
@@ -226,6 +236,9 @@ impl Script {
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
             [who @ .., "served"] => (who, State::Served),
+            [who @ .., "steady"] => (who, State::Steady),
+            [who @ .., "told-of-a-close"] => (who, State::ToldOfAClose),
+            [who @ .., "fetches"] => (who, State::Fetches),
             [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
@@ -263,7 +276,7 @@ fn header(words: &[&str]) -> Option<Script> {
         _ => (Quorum::majority_of(workers), options),
     };
     let known = ["skipping", "auto", "no-model", "refusing", "widening", "one-machine", "patient"];
-    let known = [&known[..], &["lockstep", "slow-store"]].concat();
+    let known = [&known[..], &["lockstep", "slow-store", "sliced"]].concat();
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum,
         skips: options.contains(&"skipping"),
@@ -275,6 +288,7 @@ fn header(words: &[&str]) -> Option<Script> {
         is_patient: options.contains(&"patient"),
         is_lockstep: options.contains(&"lockstep"),
         has_slow_store: options.contains(&"slow-store"),
+        is_sliced: options.contains(&"sliced"),
         lines: Vec::new(),
     })
 }
@@ -295,6 +309,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("interrupt", None) => Deed::Interrupt,
         ("repeat", None) => Deed::Repeat,
         ("discard", None) => Deed::Discard,
+        ("rush", None) => Deed::Rush,
         ("diverge", None) => Deed::Diverge,
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,

@@ -69,6 +69,8 @@ pub struct Stats {
     pub flushes: u64,
     /// Counted once for each caller that is given one.
     pub owed_rounds: u64,
+    /// Likewise, flushes that have left one owed.
+    pub owed_sums_kept: u64,
     pub copies_with_an_owed_sum: u64,
     pub loads: u64,
     /// Members that had a copy from just before a rollback.
@@ -138,6 +140,7 @@ impl Stats {
         self.replays += other.replays;
         self.flushes += other.flushes;
         self.owed_rounds += other.owed_rounds;
+        self.owed_sums_kept += other.owed_sums_kept;
         self.copies_with_an_owed_sum += other.copies_with_an_owed_sum;
         self.loads += other.loads;
         self.stale_copies += other.stale_copies;

@@ -46,6 +46,23 @@ impl Token {
         Owed { values, digest: tokens.iter().fold(1, |hash, token| mix(hash ^ token.gradient())) }
     }
 
+    /// After a step with this `sum`. A compressed step uses up what was owed `before`, a flush keeps
+    /// it, and an owed round adds to it.
+    pub fn still_owed(
+        before: Option<Vec<Self>>,
+        sum: &[Self],
+        is_flush: bool,
+        is_owed: bool,
+    ) -> Option<Vec<Self>> {
+        let mut owed = before.filter(|_| is_flush);
+        if is_owed {
+            let tokens = owed.get_or_insert_default();
+            tokens.extend(sum);
+            tokens.sort_unstable();
+        }
+        owed
+    }
+
     pub fn owed_in(values: &[u8]) -> Vec<Self> {
         values.as_chunks().0.iter().map(|&bytes| Self::Crumb(u64::from_le_bytes(bytes))).collect()
     }

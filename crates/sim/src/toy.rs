@@ -262,6 +262,9 @@ impl Backend for Toy {
         promise!("recovery", !self.is_held.get(), "an attempt waits for a stuck job");
         self.change_file(ResidualFile::unseal);
         self.is_flush = at.is_flush();
+        if self.is_flush {
+            self.share.clear();
+        }
         self.staged_loss.set(false);
         self.contribution.replace(Contribution {
             epoch: self.epoch,
@@ -349,7 +352,9 @@ impl Backend for Toy {
         sum.sort_unstable();
         let start = mix(self.state);
         self.state = sum.iter().fold(start, |hash, token| mix(hash ^ token.gradient()));
-        self.owed = at.is_owed_round().then(|| Token::owe(&sum));
+        let kept = self.owed.as_ref().map(|owed| Token::owed_in(&owed.values));
+        let owed = Token::still_owed(kept, &sum, at.is_flush(), at.is_owed_round());
+        self.owed = owed.as_deref().map(Token::owe);
         Sums(sum.into(), self.owed.clone())
     }
 

@@ -22,6 +22,7 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
         "{stats:?}"
     );
     assert!(stats.owed_rounds > 500 && stats.copies_with_an_owed_sum > 20, "{stats:?}");
+    assert!(stats.owed_sums_kept > 0, "{stats:?}");
     assert!(stats.resumable_calls > 50, "{stats:?}");
     assert!(stats.largest_ring >= 300);
 }

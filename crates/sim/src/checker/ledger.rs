@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ringsum_protocol::View;
 
 use super::promise;
-use crate::tokens::{Contribution, Name, Token};
+use crate::tokens::{Contribution, Name, Outcome, Token};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -20,8 +20,8 @@ pub struct Ledger {
     pub of_damage: BTreeSet<(u32, Name)>,
     /// How many tokens have passed from leavers to members.
     pub inherited: u64,
-    /// The owed sum, sorted. The next step's members must share it out.
-    owed: Vec<Token>,
+    /// The owed sum, sorted. The next compressed step's members must share it out.
+    pub owed: Option<Vec<Token>>,
     write_offs_seen: usize,
     epoch: u64,
 }
@@ -34,7 +34,7 @@ impl Ledger {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.debts.clear();
             self.doubtful.clear();
-            self.owed = if loads_owed { Token::loaded_in(epoch) } else { Vec::new() };
+            self.owed = Some(Token::loaded_in(epoch)).filter(|it| loads_owed && !it.is_empty());
         }
     }
 
@@ -50,7 +50,7 @@ impl Ledger {
         &mut self,
         view: &View,
         contributions: &BTreeMap<Name, Contribution>,
-        (sum, is_owed): (&[Token], bool),
+        (sum, outcome): (&[Token], &Outcome),
     ) {
         for lost in &view.write_offs[self.write_offs_seen..] {
             let worker = Name::parse(&lost.worker);
@@ -66,7 +66,9 @@ impl Ledger {
 
         let mut put_in = Vec::from_iter(contributions.values().flat_map(|it| &it.share).copied());
         put_in.sort_unstable();
-        let owed = std::mem::replace(&mut self.owed, if is_owed { sum.into() } else { Vec::new() });
+        let is_flush = outcome.result.flushed;
+        let owed = self.owed.clone().filter(|_| !is_flush).unwrap_or_default();
+        self.owed = Token::still_owed(self.owed.take(), sum, is_flush, outcome.is_owed);
         promise!("conservation", put_in == owed, "{owed:?} was shared out as {put_in:?}");
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::encoding::encode;
-use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View, WriteOff};
+use ringsum_protocol::{Attempt, Founder, Incarnation, Owed, Position, RingId, View, WriteOff};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
@@ -61,6 +61,8 @@ pub struct Checker {
     damaged: BTreeSet<Name>,
     /// The job has owed rounds, and checkpoints with an owed sum.
     pub has_owed_sums: bool,
+    /// By round.
+    pub owed_after: BTreeMap<u64, Owed>,
     pub lineage: Lineage,
     pub losses: Losses,
     pub words: Words,
@@ -213,7 +215,8 @@ impl Checker {
         promise!("agreement", epochs.all(|each| each == epoch), "round {round} mixes two models");
         self.ledger.enter_epoch(epoch, self.has_owed_sums);
         if let Some(sum) = &outcome.sum {
-            self.settle(outcome.attempt, (sum, outcome.is_owed));
+            self.settle(outcome.attempt, (sum, outcome));
+            self.owed_after.extend(self.ledger.owed.as_deref().map(|it| (round, Token::owe(it))));
         }
         let is_whole = self.views[&outcome.attempt.ring].absent.is_empty();
         let must_be_exact = outcome.sum.is_some() && outcome.result.flushed && is_whole;
@@ -254,7 +257,7 @@ impl Checker {
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
-    fn settle(&mut self, attempt: Attempt, sum: (&[Token], bool)) {
+    fn settle(&mut self, attempt: Attempt, sum: (&[Token], &Outcome)) {
         let last = self.last_sum.replace(attempt).map(|last| last.step);
         let follows = attempt.step == last.map_or(0, |last| last + 1);
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");

@@ -7,12 +7,14 @@ mod lockstep;
 mod trainer;
 mod work;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use ringsum_protocol::transfer::Request;
 use ringsum_protocol::{
     Attempt, Consensus, Fault, History, Incarnation, Milestone, Output, Peer, Record, RingId,
     Settings, Sharding, View, Worker,
@@ -64,6 +66,9 @@ pub struct Process {
     /// Of its link, under way.
     probes: u32,
     next_tick: Duration,
+    /// The rounds of the copies that it has asked witnesses about.
+    pub copies_tried: BTreeSet<u64>,
+    pub has_asked_for_a_chunk: bool,
 }
 
 impl Process {
@@ -105,6 +110,8 @@ impl Process {
             last_counted: None,
             probes: 0,
             next_tick: Duration::MAX,
+            copies_tried: BTreeSet::new(),
+            has_asked_for_a_chunk: false,
         };
         env.scenario.patience.inspect(|&patience| process.worker.set_lockstep_patience(patience));
         if env.scenario.sickness.repeats_work {
@@ -284,6 +291,10 @@ impl Process {
             }
             Output::Query { id, to, query } => self.query(id, &to, query, env),
             Output::AskForState { to, request, ticket } => {
+                if let Request::Digests { round, .. } = request {
+                    self.copies_tried.insert(round);
+                }
+                self.has_asked_for_a_chunk |= matches!(request, Request::Chunk { .. });
                 self.ask_for_state(to, request, ticket, env)
             }
             Output::RespondWithState { ticket, response } => self.respond(ticket, response, env),

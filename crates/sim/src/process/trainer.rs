@@ -57,6 +57,8 @@ pub struct Trainer {
     overtaken: Option<Gradient>,
     repeats_after_a_copy: bool,
     wants_another_copy: bool,
+    /// It comes to its next load only after it has sent a gradient.
+    rushes: bool,
     wants_to_leave: bool,
     is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
@@ -147,6 +149,13 @@ impl Process {
         {
             let turn = call.turn(&mut self.worker, now);
             self.take_turn(call, purpose, turn, env);
+        }
+        if self.trainer.rushes
+            && self.trainer.gradient().is_some_and(|it| self.trainer.loads_before == Some(it.round))
+            && self.consensus().in_doubt()
+        {
+            self.trainer.rushes = false;
+            self.interrupt(false, env);
         }
         // A caller that was busy with a task may have yet to be given the round that counted it.
         if let Some(gradient) = self.trainer.gradient()
@@ -306,9 +315,10 @@ impl Process {
                 env.last_round_seen = env.now();
             }
         }
-        if let Some(sum) = &outcome.sum {
-            let (ours, due) = (self.worker.owed(), outcome.is_owed.then(|| Token::owe(sum)));
-            promise!("checkpoint", ours == due.as_ref(), "it would hold {ours:?}, not {due:?}");
+        if outcome.sum.is_some() && !self.is_dead() {
+            let (ours, due) = (self.worker.owed(), env.checker.owed_after.get(&(next - 1)));
+            promise!("checkpoint", ours == due, "it would hold {ours:?}, not {due:?}");
+            env.stats.owed_sums_kept += u64::from(due.is_some() && !outcome.is_owed);
             env.stats.owed_rounds += u64::from(outcome.is_owed);
         }
         self.trainer.loads_before = env.loads.get(&next).copied();
@@ -387,7 +397,9 @@ impl Process {
                 self.call(Goal::Discard, Purpose::Discard, env);
             }
             // A member may serve a copy of its model, or be skipped, on its way to the load.
-            Move::GoOn { catches_up } if trainer.loads_before == Some(self.worker.seen().round) => {
+            Move::GoOn { catches_up }
+                if trainer.loads_before == Some(self.worker.seen().round) && !trainer.rushes =>
+            {
                 match catches_up && self.worker.is_caught_up() {
                     true => self.make(Move::CatchUp, env),
                     false => self.make_later(Move::Restore, env),
@@ -479,8 +491,9 @@ impl Process {
         match task {
             Task::Describe => {
                 self.trainer.incoming = None;
-                let bytes =
-                    if self.consensus().view().run.is_multiple_of(4) { SLICED_BYTES } else { 1 };
+                let is_sliced =
+                    env.scenario.is_always_sliced || self.consensus().view().run.is_multiple_of(4);
+                let bytes = if is_sliced { SLICED_BYTES } else { 1 };
                 let codec = codec.unwrap_or_default();
                 let header = owed.map_or(Vec::new(), |owed| [&[1], &owed.values[..]].concat());
                 Outcome::Described(Outline::new(seen, header.into(), codec, bytes, true))
@@ -557,15 +570,18 @@ impl Process {
             }
             Order::Repeat => self.trainer.repeats_after_a_copy = true,
             Order::Discard => self.trainer.wants_another_copy = true,
+            Order::Rush => self.trainer.rushes = true,
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
             Order::Flush => {
-                match env.checker.has_owed_sums {
+                // Under `join`, one job may have both kinds.
+                let owes = env.checker.has_owed_sums && self.worker.seen().round % 4 != 3;
+                match owes {
                     true => self.worker.request_owed_round(),
                     false => self.worker.request_flush(None),
                 }
                 // An owed round that it has yet to be given may already be the answer.
-                let is_answered = env.checker.has_owed_sums
+                let is_answered = owes
                     && self.consensus().position().owed_round >= Some(self.worker.seen().round);
                 if !is_answered {
                     self.trainer.flush_awaited_for.get_or_insert(0);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ringsum_protocol::Fault;
+use ringsum_protocol::lockstep::Cause;
 
 use super::World;
 use crate::agenda::{Event, Input, Order};
@@ -108,6 +109,11 @@ impl World {
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
             State::Served | State::Votes => just == Some((host, state)),
+            State::Steady => self.processes.get(&host).is_none_or(|it| it.copies_tried.len() < 2),
+            State::Fetches => self.processes.get(&host).is_some_and(|it| it.has_asked_for_a_chunk),
+            State::ToldOfAClose => {
+                self.env.checker.losses.told.get(&name).is_some_and(|it| it.cause == Cause::Closed)
+            }
             State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
@@ -197,6 +203,7 @@ impl World {
                 self.tell(host, Input::Order(Order::Repeat));
             }
             Deed::Discard => self.tell(host, Input::Order(Order::Discard)),
+            Deed::Rush => self.tell(host, Input::Order(Order::Rush)),
             Deed::Diverge => self.inflict(Harm::Diverge, host, now..now),
             Deed::Poison => {
                 self.count(Harm::BadGradient);

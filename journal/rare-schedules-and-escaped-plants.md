@@ -1,0 +1,27 @@
+# Rare schedules, and plants that escaped
+
+## The fleet family failed one seed in 15,000
+
+Two seeds of 50,000 failed with `recovery: not healed`, for three causes.
+
+| seed | cause | fix |
+|---|---|---|
+| 21474847589 | A trainer was found slow before two rounds had committed, so the ring's period was zero. Its next turn was then 33,554,429 rounds away, and it never counted again. | Nobody is found slow until the period is known. |
+| the same | The straggler then had its turn at round 512, as [the guide](../docs/late-workers.md#a-slow-workers-data) says. The checker allowed that wait only in the family of sick workers. | **The checker is laxer:** it allows a straggler's turn too, but only in a ring that is whole and steps. |
+| 21474863999 | A member heard of many reports, and then all that had told it died. It calls only on members that it has not heard of, and its turn at the store was over 20 s away. So its caller was told nothing. Among 1,000 that turn can be half an hour away. | After 5 s with no word of the store, it calls on the others too. |
+
+## Five plants escaped
+
+Later changes had closed the way that each script took. We put each plant behind a switch, and compared runs of one seed with and without it.
+
+| plant | why it escaped | now | seeds of 200 that catch it |
+|---|---|---|--:|
+| closes with no wait for its neighbours | After a random cut, the checker excuses a worker that names the dead. | A script mutes the closer, and asks that the rest be told of a close. | 184 |
+| blamed on its way to a rollback | A leaver no longer has others skipped. We found no other way to skip a member there. | The same rule spares one that sent a gradient and gave it up to load: `rush`. | 101 |
+| a joiner that asks again | Only one run in four had a model in slices. | The script asks for that. | 7 of 100 |
+| no room for a snapshot | Witnesses now turn the lone snapshot down, so the joiner is no later. | The script asks that its first copy be its only one. | 188 |
+| a relay has given a snapshot up | Witnesses show each joiner that the slices are lost. | The holders die only once all joiners are in line. | 8 |
+
+## The owed sum
+
+The simulator's backend shared an owed sum out in a flush, where the runtime keeps it. It now keeps it too, and adds a second owed round to it. Jobs with owed rounds also draw plain flushes.

@@ -8,11 +8,13 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from ringsum import _core
 from ringsum.lab import StoreKind, Topology
 from ringsum.lab.check import check, report
 from ringsum.lab.check.recovery import Recovery
-from ringsum.lab.faults import nemesis
-from ringsum.lab.faults.scene import RecordedJob
+from ringsum.lab.faults import bounds, nemesis
+from ringsum.lab.faults.catalogue import FAULTS, Fault
+from ringsum.lab.faults.scene import RecordedJob, Scene, Stuck
 
 # Small gradients are encoded on the caller's thread and kept whole by every member. Large ones have
 # threads of their own, and are replayed in shares. Their links are slow, so faults hit them midway.
@@ -39,6 +41,22 @@ JOBS += [
 JOBS += [replace(job, straggler_wait="inf") for job in JOBS[::5] if job.straggler_wait == "auto"]
 # A short `step_timeout` cuts the waits of `auto` short. These have them in full.
 JOBS += [replace(job, step_timeout=60) for job in JOBS[::3] if job.straggler_wait == "auto"]
+
+
+def say_gone(scene: Scene) -> None:
+    """As `ringsum hosts --gone` does, of workers that are dead or only cut off."""
+    fleet, names = scene.fleet, scene.pick(scene.random.randint(1, scene.spare))
+    fleet.network.isolate(names)
+    for name in scene.random.choice([names, []]):
+        fleet.workers[name].kill()
+    with next(iter(fleet.store.members.values())).on_its_host():
+        observer = _core.Observer(fleet.store.url, fleet.env["RINGSUM_JOB"], fleet.secret)
+        is_taken, words = observer.say_gone(names, [], 60)
+    if not is_taken:
+        raise Stuck(words)
+
+
+FAULTS["said-gone"] = Fault(say_gone, bound=bounds.in_turn(bounds.silence, bounds.death))
 
 
 def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:

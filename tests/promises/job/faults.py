@@ -1,5 +1,6 @@
 """What can be done to a job. A fault strikes before its first `yield`, or returns if it cannot."""
 
+import math
 import signal
 import time
 from contextlib import suppress
@@ -16,7 +17,7 @@ PATIENCE = 120
 """Seconds for whatever must happen once faults have healed. A worker's back-off may take 60."""
 PLACES = dict(loss=0.5, update=0.5, score=0.3, then=0.5, write=0.1, read=0.1)
 """Where a fault may catch a worker, and the odds each time that one comes by."""
-ALONE = ["flip", "calm_pause", "calm_order", "second_launch", "usurp"]
+ALONE = ["flip", "calm_pause", "calm_order", "second_launch", "usurp", "lost_hall", "shrink"]
 """These strike a whole job with no other fault, so that the documents say what must follow."""
 OF_A_PROCESS = ["kill_process", "freeze_process", "terminate_process"]
 """These strike one process of a replica."""
@@ -250,6 +251,57 @@ def calm_pause(world, victim, dice):
     world.verdict.hold("J13", has_paused, f"SIGTERM did not pause launch {launch.number}")
 
 
+def goes_on(world, launch, cause):
+    """With no help from those that are away, unless the launch has come to its end."""
+    goal = world.step + 5
+    is_so = yield from until(lambda: world.step >= goal or is_over(world, launch))
+    world.verdict.hold("J11", is_so, f"stuck at step {world.step} after {cause}")
+
+
+def is_over(world, launch):
+    return launch is not world.launch or {DONE, PAUSED} & {*launch.codes()}
+
+
+def lost_hall(world, victim, dice):
+    """Half or more lose power, or are only cut off, and the operator says that they are gone."""
+    launch = world.launch
+    lost = dice.sample(
+        launch.names, dice.randrange((len(launch.names) + 1) // 2, len(launch.names))
+    )
+    hosts = [launch.hosts[name] for name in lost]
+    rules = world.machines.drop(world.machines.around(hosts))
+    if dice.random() < 0.7:
+        launch.kill(lost, math.inf)
+    yield dice.uniform(0, 8)
+    where = ["--coordinator", world.crew.url, "--job", launch.job]
+    command = world.command("hosts", "--gone", ",".join(hosts), *where)
+    yield from until(lambda: command.poll() is not None)
+    text, is_taken = command.communicate()[0], command.returncode == 0
+    world.verdict.counts["words taken" if is_taken else "words refused"] += 1
+    is_excused = is_over(world, launch) or "must resume from a checkpoint" in text
+    world.verdict.hold("J11", is_taken or is_excused, f"the word on {hosts} was refused: {text}")
+    if is_taken:
+        yield from goes_on(world, launch, f"the word on {hosts}")
+    world.machines.heal(rules)
+    launch.restart_at.clear()
+
+
+def shrink(world, victim, dice):
+    """As `ringsum resize` does it: in waves of under half. Later they all come back."""
+    launch = world.launch
+    staying, size = dice.sample(launch.names, len(launch.names)), dice.choice([2, 2, 3])
+    while len(staying) > size and not is_over(world, launch):
+        wave = [staying.pop() for _ in range(min((len(staying) - 1) // 2, len(staying) - size))]
+        launch.restart_at |= dict.fromkeys(wave, math.inf)
+        launch.send(signal.SIGTERM, wave)
+        yield 0
+        leavers = [launch.process[name] for name in wave]
+        have_left = yield from until(lambda of=leavers: None not in [it.poll() for it in of])
+        world.verdict.hold("J11", have_left, f"{wave} do not leave")
+        yield from goes_on(world, launch, f"shrinking to {staying}")
+    launch.restart_at.clear()
+
+
 def second_launch(world, victim, dice):
     first, began = world.launch, time.time()
     world.busy.add("folder")
@@ -311,6 +363,8 @@ FAULTS = {
     "calm_order": (partial(order, True), 3),
     "flip": (flip, 4),
     "calm_pause": (calm_pause, 3),
+    "lost_hall": (lost_hall, 3),
+    "shrink": (shrink, 3),
     "second_launch": (second_launch, 3),
     "usurp": (usurp, 2),
     "kill_process": (partial(one_process, signal.SIGKILL, None), 20),

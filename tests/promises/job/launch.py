@@ -40,6 +40,7 @@ class Launch:
             RINGSUM_JOB=self.job,
             RINGSUM_ACCEPT="steps",  # Each launch has a later end, perhaps on other workers.
             RINGSUM_NAME=name,
+            RINGSUM_HOST=host,
             RINGSUM_WORKERS=len(self.names),
             RINGSUM_RESTART_COUNT=self.lives[name],
             RINGSUM_GENERATION=self.number * nemesis.case.generations,

@@ -433,6 +433,17 @@ impl Decision<'_> {
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
+    /// Whether a member only seems to be at a partition, since it reported just before its end. It
+    /// has said nothing of that partition, as one that is alive does.
+    fn fell_silent(&self, rank: usize, reason: Reason) -> bool {
+        let reporters = self.reports.reporters();
+        let mut partitions = self.reports.partitions(|it| reporters.contains(it));
+        reason == Reason::Partitioned
+            && !self.reports.excused.contains_key(&rank)
+            && !self.reports.hearing.contains(rank)
+            && partitions.all(|[_, observer]| observer != rank)
+    }
+
     /// The same workers and residual versions as of `end`, with those evicted among the absent.
     fn successor(&self, end: Position, evicted: &BTreeMap<usize, Reason>) -> View {
         let mut next = self.view.emptied(self.nonce, end);
@@ -450,6 +461,8 @@ impl Decision<'_> {
                 }
                 Some(&reason) => {
                     let norm = self.norm(rank, version, end);
+                    let reason =
+                        if self.fell_silent(rank, reason) { Reason::Silent } else { reason };
                     next.absent.push(Absentee { worker, version, gone, ended: end, reason, norm });
                 }
             }

@@ -257,6 +257,14 @@ fn the_member_at_the_end_of_most_cuts_goes() {
 }
 
 #[test]
+fn a_member_that_goes_silent_just_after_its_report_is_not_blamed_on_a_partition() {
+    let mut ring = Stopped::new(4, 2).reporting(&[READY; 4]).suspecting(1, 3, Fault::Silent);
+    assert_eq!(ring.next().absent[0].reason, Reason::Silent);
+    ring.reports.hearing.merge(&[1, 3].into_iter().collect());
+    assert_eq!(ring.next().absent[0].reason, Reason::Partitioned);
+}
+
+#[test]
 fn at_a_partition_the_member_that_knows_it_was_out_of_touch_goes() {
     let mut ring = Stopped::new(4, 2).reporting(&[READY; 4]).suspecting(3, 1, Fault::Silent);
     assert_eq!(names(&ring.next()), "abc");

@@ -241,6 +241,8 @@ impl Watch {
             let names = some_of(&Vec::from_iter(lost.iter().map(|it| &it.worker)));
             let norm = lost.iter().map(|it| it.norm).fold(f64::NAN, f64::max);
             let what = match lost {
+                [_] if norm.is_nan() => format!("the residual of {names}, of unknown norm, is"),
+                _ if norm.is_nan() => format!("the residuals of {names}, of unknown norms, are"),
                 [_] => format!("the residual of {names}, of norm {norm:.3e}, is"),
                 _ => format!("the residuals of {names}, of norms up to {norm:.3e}, are"),
             };

@@ -62,7 +62,7 @@ pub enum Proposal {
     WriteOff {
         of: Incarnation,
     },
-    /// This leaver has closed before it had handed all its residual over.
+    /// This worker has closed: a leaver with some residual left, or a member that no view has heard.
     GaveUp {
         of: Incarnation,
     },

@@ -272,7 +272,7 @@ impl Reports {
         self.excused.get(&member) == Some(&Reason::Closed)
     }
 
-    fn closed(&self) -> impl Iterator<Item = usize> {
+    pub fn closed(&self) -> impl Iterator<Item = usize> {
         self.excused.keys().copied().filter(|&member| self.has_closed(member))
     }
 

@@ -443,6 +443,18 @@ impl Consensus {
         }
     }
 
+    /// These reports are of our last ring. Our view may have been written just before a member
+    /// closed, which would then pass for dead, and have its place and its residual kept for it.
+    pub(super) fn give_up_on_the_closed(&mut self, reports: &Reports) {
+        let last = self.last_view.clone();
+        for member in reports.closed().filter_map(|rank| last.members.get(rank)) {
+            let of = member.worker.incarnation;
+            if !last.is_lockstep && self.view.rank_of(of).is_some() {
+                self.propose(Proposal::GaveUp { of });
+            }
+        }
+    }
+
     /// Another worker has shown us the view of its ring.
     pub fn offer(&mut self, view: Arc<View>, now: Duration) {
         if view.run == self.view.run && view.ring.number > self.view.ring.number {
@@ -471,7 +483,7 @@ impl Consensus {
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
         let last = std::mem::replace(&mut self.view, view.clone());
-        self.tree = CommitTree::of(&view);
+        (self.tree, self.last_view) = (CommitTree::of(&view), last.clone());
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.recount_leavers(&last);
         self.inherited = Default::default();
@@ -492,6 +504,10 @@ impl Consensus {
         }
 
         let closures = self.closures();
+        if let Phase::Stopped(change) = &self.phase {
+            let excused = change.reports.excused.clone();
+            self.give_up_on_the_closed(&Reports { excused, ..Reports::default() });
+        }
         if view.is_lockstep {
             self.enter_in_lockstep();
         }

@@ -166,6 +166,8 @@ pub struct Consensus {
     me: Peer,
     timing: Timing,
     view: Arc<View>,
+    /// The one that we were in before.
+    last_view: Arc<View>,
     tree: CommitTree,
     /// What led to our view, and what leads to its successor, as far as we have acknowledged those.
     deltas: Vec<Arc<ViewDelta>>,
@@ -241,6 +243,7 @@ impl Consensus {
             me,
             timing,
             view: view.clone(),
+            last_view: view.clone(),
             tree: CommitTree::of(&view),
             deltas: Vec::new(),
             rank: 0,
@@ -457,6 +460,11 @@ impl Consensus {
         let (theirs, ours) = (ring.number, self.view.ring.number);
         let sender = (ring == self.view.ring).then(|| self.rank_of(from)).flatten();
         self.farewell.take_if(|_| sender.is_some() || theirs > ours);
+        if let Body::Stopped(reports) = &body
+            && (ring == self.last_view.ring && theirs < ours)
+        {
+            self.give_up_on_the_closed(reports);
+        }
         match (body, sender) {
             (Body::View(view), _) => {
                 self.offer(view, now);

@@ -57,6 +57,25 @@ fn a_member_acknowledges_only_the_first_of_two_rivals() {
 }
 
 #[test]
+fn a_member_that_closes_as_the_next_view_is_written_is_not_awaited() {
+    let (first, next) = (first_view(), Arc::new(second_view(1)));
+    let d = first.members[3].worker.incarnation;
+    let reports = Reports { excused: [(3, Reason::Closed)].into(), ..Reports::default() };
+    let closes = Message { run: first.run, ring: first.ring, body: Body::Stopped(reports.into()) };
+    for is_heard_first in [true, false] {
+        let mut a = member_a(first_view());
+        if is_heard_first {
+            a.receive(d, closes.clone(), SECOND);
+        }
+        a.offer(next.clone(), SECOND);
+        if !is_heard_first {
+            a.receive(d, closes.clone(), SECOND);
+        }
+        assert_eq!(a.proposals, [Proposal::GaveUp { of: d }]);
+    }
+}
+
+#[test]
 fn a_member_that_catches_up_after_stopping_reports_again() {
     let start = Position { round: 5, step: 5, ..Position::default() };
     let mut a = member_a(View { start, ..second_view(1) });

@@ -251,7 +251,7 @@ crowd: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.crowd $(OPTIONS)
 
-# Needs root, 32 idle cores and 20 minutes. `make rehearsal OPTIONS="--workers 16 --minutes 5"` needs less.
+# Needs root, 32 idle cores and 30 minutes. OPTIONS="even --workers 16 --minutes 5" needs less.
 rehearsal: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.rehearsal $(OPTIONS)

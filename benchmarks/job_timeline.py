@@ -15,14 +15,21 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from ringsum.lab import Fleet, StoreKind
 
-from benchmarks.rehearsal import orders
-from benchmarks.rehearsal.conductor import Rehearsal
+from benchmarks.goodput.rows import STEP_SECONDS
+from benchmarks.rehearsal.day import Day
+from benchmarks.rehearsal.machine import DAY
 
 NAN_STEP, STEPS = 12, 16
+BACKWARD_SECONDS = 2 / 3 * STEP_SECONDS
 CLOCKED = "_work", "_apply", "describe", "prepare", "loaded"
 
 
-def work(folder: Path, values: int, name: str) -> None:
+class Short(Day):
+    def step_of(self, event: str) -> int:
+        return NAN_STEP if event == "nan" else STEPS
+
+
+def work(folder: Path, name: str) -> None:
     from ringsum.job.rounds import Rounds
 
     from benchmarks.rehearsal.worker import Script
@@ -48,7 +55,7 @@ def work(folder: Path, values: int, name: str) -> None:
         clock(Rounds, method)
     for method in "train", "loss", "update":
         clock(Script, method)
-    Script(folder, values, name).train()
+    Script(folder, name).train()
     marks += [(event.start + event.seconds, event.name, event.subject) for event in timelines[0]]
     (folder / f"{name}.marks").write_bytes(pickle.dumps(sorted(marks, key=lambda mark: mark[0])))
 
@@ -63,18 +70,18 @@ def report(workers: list[list[tuple]]) -> None:
             print(f"first {kind}: {np.median(firsts):.2f} s, at the latest {max(firsts):.2f}")
     steps = min(map(len, times("update")))
     updates = np.array([each[:steps] for each in times("update")])
-    exposed = np.diff(np.median(updates, 0), prepend=began) - orders.FORWARD_S - orders.BACKWARD_S
+    exposed = np.diff(np.median(updates, 0), prepend=began) - STEP_SECONDS
     print("ms that each step exposed:", *(1000 * exposed).round().astype(int))
 
     rows = defaultdict(list)
     for step in range(4, NAN_STEP):
-        due = np.median(updates[:, step - 1]) + orders.FORWARD_S + orders.BACKWARD_S
+        due = np.median(updates[:, step - 1]) + STEP_SECONDS
         lasts = [
             {name: at - due for at, name, _ in marks if start < at <= end}
             for marks, (start, end) in zip(workers, updates[:, step - 1 : step + 1], strict=True)
         ]
         for kind in "loss ends", "add", "finish", "encode", "decode", "ready", "commit", "update":
-            own = [each[kind] + orders.BACKWARD_S * (kind == "loss ends") for each in lasts]
+            own = [each[kind] + BACKWARD_SECONDS * (kind == "loss ends") for each in lasts]
             rows[kind].append(np.percentile(own, [0, 50, 100]))
     print("ms late in a healthy step, on the first, the median and the last worker")
     for kind, row in rows.items():
@@ -83,17 +90,16 @@ def report(workers: list[list[tuple]]) -> None:
 
 def main(workers: int, values: int) -> None:
     with TemporaryDirectory() as path:
-        orders.give(folder := Path(path), "stop", STEPS)
+        day = Short(False, workers=workers, values=values, minutes=STEPS * STEP_SECONDS / 60)
+        ((folder := Path(path)) / DAY).write_bytes(pickle.dumps(day))
         with Fleet(
-            [sys.executable, "-m", __spec__.name, path, str(values)],
+            [sys.executable, "-m", __spec__.name, path],
             workers,
             store=StoreKind.ETCD,
-            # With fewer, a rack's uplink would be slower than one worker's link.
-            topology=Rehearsal(max(workers, 16), values, 0, 0, False).topology,
-            env={"OMP_NUM_THREADS": "1"},
+            topology=day.topology,
+            env={"OMP_NUM_THREADS": "1", "CHECKPOINTS": f"{path}/exp", "CARD": "eth0"},
             output=lambda name, line, is_error: is_error and print(name, line),
         ) as fleet:
-            orders.give(folder, f"nan-{[*fleet.workers][1]}", NAN_STEP)
             fleet.start()
             while any(worker.running for worker in fleet.workers.values()):
                 time.sleep(0.2)
@@ -103,6 +109,6 @@ def main(workers: int, values: int) -> None:
 
 if __name__ == "__main__":
     if name := os.getenv("RINGSUM_NAME"):
-        work(Path(sys.argv[1]), int(sys.argv[2]), name)
+        work(Path(sys.argv[1]), name)
     else:
         main(int(sys.argv[1]), int(float(sys.argv[2])))

@@ -1,5 +1,6 @@
-"""Checks a rehearsal's record against what `Job` promises."""
+"""Checks a day's record against what `Job` promises."""
 
+import pickle
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,71 +8,96 @@ from pathlib import Path
 import numpy as np
 from ringsum import Error
 from ringsum.job import load_checkpoint
+from ringsum.job.data import BatchId, Catalogue
 from ringsum.lab.faults import record
 
-from benchmarks.rehearsal import orders
-from benchmarks.rehearsal.worker import whole_digest
+from benchmarks.goodput.__main__ import LEAST_COSINE, MOST_ERROR, MOST_STEP
+from benchmarks.rehearsal.day import Day
+from benchmarks.rehearsal.machine import DAY
+from benchmarks.rehearsal.worker import tickets_of, whole_digest
 
 
 class History:
     def __init__(self, folder: Path) -> None:
-        self.folder = folder
+        self.day: Day = pickle.loads((folder / DAY).read_bytes())
         self.entries: dict[str, list[record.Entry]] = defaultdict(list)
-        """By kind."""
+        """By kind. Each has its worker, and as its `life` the time at which that was started."""
         for path in sorted(folder.glob(record.RUNS)):
+            worker, life = path.name.split(".")[:2]
             for entry in record.read(path):
-                self.entries[entry["kind"]].append(entry)
+                self.entries[entry["kind"]].append(entry | {"worker": worker, "life": life})
         self.steps: dict[int, list[record.Entry]] = {}
         """What each worker says of each step, in the steps' order."""
         for entry in sorted(self.entries["step"], key=lambda entry: entry["step"]):
             self.steps.setdefault(entry["step"], []).append(entry)
+        self.catalogue = Catalogue(self.day.data(), self.day.seed, "train", is_training=True)
+        self.costs: dict[int, dict[tuple[int, int], float]] = defaultdict(dict)
+        """The seconds of each batch that each step has counted, as the data gives them."""
+        for step, entry in {entry["step"]: entry for entry in self.entries["sum"]}.items():
+            for batch in _batches(entry):
+                self.costs[step][batch] = self.day.cost(self.catalogue.unit(BatchId(*batch, 0)))
 
 
-def broken(history: History) -> Iterator[str]:
+def broken(history: History, checkpoints: str | None) -> Iterator[str]:
     for kind in ("failed", "dropped", "differs"):
         yield from map(str, history.entries[kind])
     yield from _in_steps(history)
     yield from _in_data(history)
-    yield from _in_checkpoints(history)
+    if len({entry["model"] for entry in history.entries["done"]}) != 1:
+        yield "the workers have not ended with one model"
+    elif checkpoints:
+        yield from _in_checkpoints(history, checkpoints)
+
+
+def _batches(entry: record.Entry) -> list[tuple[int, int]]:
+    return [*zip(entry["epochs"], entry["units"], strict=True)]
 
 
 def _in_steps(history: History) -> Iterator[str]:
-    submitted = {(e["step"], e["worker"], *e["batch"]): e for e in history.entries["submit"]}
-    if list(history.steps) != list(range(len(history.steps))):
-        yield "a step is missing"
-    model = None
-    for step, (first, *others) in history.steps.items():
-        if any(other | {"time": 0} != first | {"time": 0} for other in others):
-            yield f"workers disagree on step {step}"
-        members = first["members"].items()
-        parts = [submitted.get((step, name, *batch)) for name, own in members for batch in own]
-        if not all(part and not part["is_bad"] for part in parts):
-            yield f"step {step} counts a NaN, or a gradient that nobody computed"
-        elif np.sum([part["tickets"] for part in parts], axis=0).tolist() != first["tickets"]:
-            yield f"step {step} is not the sum of its batches"
-        elif model is not None and any(part["model"] != model for part in parts):
-            yield f"step {step} counts a gradient of other weights"
-        model = first["model"]
+    if not [*history.steps] == sorted(history.costs) == [*range(history.day.steps)]:
+        yield "a step is missing, or nobody has listed its batches"
+    for step, entries in history.steps.items():
+        if len({entry["model"] for entry in entries}) > 1:
+            yield f"workers have different weights before step {step}"
+    for entry in history.entries["sum"]:
+        step, batches, model = entry["step"], _batches(entry), entry["met"]
+        if batches != [*history.costs[step]]:
+            yield f"workers disagree on the batches of step {step}, or it has one twice"
+        elif entry["bad"]:
+            yield f"step {step} counts a NaN"
+        elif np.sum([tickets_of(*each, model) for each in batches], 0).tolist() != entry["tickets"]:
+            yield f"step {step} is not the sum of its batches, or has a gradient of other weights"
+        elif not (entry["error"] < MOST_ERROR and entry["cosine"] > LEAST_COSINE):
+            yield f"the mean of step {step} is off by {entry['error']:.2f} of its norm"
 
 
 def _in_data(history: History) -> Iterator[str]:
-    batches = (each for first, *_ in history.steps.values() for each in first["members"].values())
-    counts = Counter(unit for own in batches for _, unit, _ in own)
-    yield from (f"batch {unit} counted {n} times" for unit, n in counts.items() if n > 1)
-    # When the job stops, each worker holds two batches that have yet to count.
-    held = 2 * len({entry["worker"] for entry in history.entries["start"]})
-    if (passed := max(counts) + 1 - len(counts)) > held:
+    day, counts = history.day, Counter(batch for each in history.costs.values() for batch in each)
+    yield from (f"batch {batch} counted {n} times" for batch, n in counts.items() if n > 1)
+    in_epoch = Counter(epoch for epoch, _ in counts)
+    last = max((entry["epoch"] for entry in history.entries["done"]), default=0)
+    for epoch in range(last):
+        if passed := history.catalogue.count(0, epoch) - in_epoch[epoch]:
+            yield f"{passed} batches of epoch {epoch} were passed over"
+    # When the job stops, each worker holds two steps' batches that have yet to count.
+    passed = max((unit + 1 for epoch, unit in counts if epoch == last), default=0) - in_epoch[last]
+    if passed > 2 * day.workers * day.micro_batches:
         yield f"{passed} batches were passed over"
+    workers = sum(
+        any(tuple(batch) in history.costs[entry["step"]] for batch in entry["own"])
+        for entry in history.entries["step"]
+    )
+    if (mean := sum(sum(each.values()) for each in history.costs.values()) / workers) > MOST_STEP:
+        yield f"the mean step has {mean:.3f} s of compute, which is too much"
 
 
-def _in_checkpoints(history: History) -> Iterator[str]:
-    folder = history.folder / orders.CHECKPOINTS
+def _in_checkpoints(history: History, location: str) -> Iterator[str]:
     try:
-        for entry in history.entries["saved"]:
-            load_checkpoint(folder, entry["what"])
-        final = whole_digest(load_checkpoint(folder, "final")["model"])
+        for name in {entry["what"] for entry in history.entries["saved"]}:
+            load_checkpoint(location, name)
+        final = whole_digest(load_checkpoint(location, "final")["model"])
     except Error as error:
         yield f"a checkpoint cannot be read: {error}"
         return
-    if {entry["model"] for entry in history.entries["done"]} != {final}:
+    if history.entries["done"][0]["model"] != final:
         yield "the last checkpoint is not the model that the workers ended with"

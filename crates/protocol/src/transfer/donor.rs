@@ -210,7 +210,7 @@ impl Donor {
             || self.due.iter().any(|due| due.round == round);
         let is_due = !is_taken && self.has_room();
         if is_due {
-            let (is_census, is_urgent) = (demand.census, demand.is_urgent());
+            let (is_census, is_urgent) = (demand.census, demand.is_urgent(view.members.len()));
             self.due.push(Due { round, view: view.clone(), is_census, is_urgent });
             self.last_request = Some(now);
         }

@@ -245,7 +245,10 @@ pub enum Unreachable {
     Silent,
 }
 
-const FEWEST_THAT_HURRY: u32 = 8;
+/// To describe its state costs each member under this share of a step.
+const MEMBERS_FOR_A_JOINER: u32 = 32;
+/// So many joiners are worth that in any ring.
+const ENOUGH_TO_HURRY: u32 = 8;
 /// To copy this much twice, to pages that are not yet mapped, takes about as long as a step.
 const MIB_FOR_A_JOINER: u32 = 768;
 
@@ -272,8 +275,9 @@ pub struct Demand {
 impl Demand {
     /// Whether to copy at the caller's next call, and not while it waits for its next step. Every
     /// member then loses the time of its copy, and every joiner gains about a step.
-    pub(super) fn is_urgent(self) -> bool {
-        self.waiting >= FEWEST_THAT_HURRY.max(self.state_mib / MIB_FOR_A_JOINER)
+    pub(super) fn is_urgent(self, members: usize) -> bool {
+        let fewest = (members as u32).div_ceil(MEMBERS_FOR_A_JOINER).min(ENOUGH_TO_HURRY);
+        self.waiting >= fewest.max(self.state_mib.div_ceil(MIB_FOR_A_JOINER))
     }
 
     pub fn merge(self, other: Self) -> Self {

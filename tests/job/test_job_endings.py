@@ -404,3 +404,20 @@ def test_new_data_that_is_accepted_starts_the_epoch_again(launch):
     other = variant(Script, epochs=2, data=lambda _: Batches(range(300, 350), 4))
     counted = counts(launch(other, 2, RINGSUM_ACCEPT="data").ends())
     assert {key for key in counted if key[1] >= 300} == {(1, item) for item in range(300, 350)}
+
+
+def test_a_save_that_begins_as_workers_leave_does_not_wait_for_their_slices(launch):
+    """w1 and w4 would be each other's spare. The save is due in the round that lets them go."""
+
+    class Leaving(Script):
+        steps, epochs, micro_batches = 12, None, 1
+        faults = [("w1", "update", 2, SIGTERM), ("w4", "update", 2, SIGTERM)]
+        options = {"save_every": 5, "straggler_wait": float("inf")}
+
+        def data(self):
+            requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+            return Batches(range(1000), 4)
+
+    crew = launch(Leaving, 6).ends(0, 128 + SIGTERM, 0, 0, 128 + SIGTERM, 0)
+    assert "The job will save again" not in crew.output()
+    assert 5 in [each.step for each in Folder(crew.folder / "exp").checkpoints()]

@@ -25,9 +25,9 @@ def attention(items, longest, total):
     return items * longest * (10 + longest)
 
 
-def goodput(table, crew, cost=attention, steps=8):
+def goodput(table, crew, cost=attention, steps=8, durations=SECONDS):
     def seconds(batch):
-        own = SECONDS[table.catalogue.unit(batch)]
+        own = durations[table.catalogue.unit(batch)]
         return cost(len(own), own.max(), own.sum())
 
     table.play(crew, crew)
@@ -55,6 +55,15 @@ def test_four_batches_of_bucketed_speech_keep_64_workers_busy_whatever_attention
     for part in 0, 0.05, 0.2:
         table = Table(speech(), 4)
         assert goodput(table, crew_of(64), lambda n, it, _, a=part: n * it * (1 + a * it)) > 0.95
+
+
+def test_the_costliest_batches_meet_the_cheapest_among_a_thousand_workers():
+    def cost(items, longest, _):
+        return items * longest * (16 + longest)
+
+    seconds = np.random.default_rng(0).gamma(4, 3, 400_000).clip(0.3, 40)
+    data = Batches.by_duration(range(len(seconds)), seconds, 200.0, cost=cost)
+    assert goodput(Table(data, 4), crew_of(1000), cost, 4, seconds) > 0.955
 
 
 def test_a_cost_that_the_script_gives_is_the_one_that_is_levelled():

@@ -121,6 +121,32 @@ fn trade([one, other]: [&mut Share; 2], costs: &[Cost], round: usize, may_grow: 
     other.time = added(other.time, moved, other.slowness);
 }
 
+/// Deals the cards anew, in the same numbers. Each goes to the seat that has most time to spare
+/// for each card that it has yet to get, so the costliest meet the cheapest. Trades alone seldom
+/// find those among a thousand seats.
+fn deal_costliest_first(shares: &mut [Share], costs: &[Cost]) {
+    let mut left = Vec::from_iter(shares.iter_mut().map(|it| std::mem::take(&mut it.cards).len()));
+    let open = Vec::from_iter((0..shares.len()).filter(|&seat| left[seat] > 0));
+    let held: f64 = open.iter().map(|&it| total(shares[it].time) / shares[it].slowness).sum();
+    let speed: f64 = open.iter().map(|&it| 1.0 / shares[it].slowness).sum();
+    let end = (held + costs.iter().copied().map(total).sum::<f64>()) / speed;
+    let spare = |share: &Share, left: usize| {
+        ((end - total(share.time)).max(0.0) / (share.slowness * left as f64)).to_bits()
+    };
+    let mut seats =
+        BinaryHeap::from_iter(open.iter().map(|&it| (spare(&shares[it], left[it]), it)));
+    let mut order = Vec::from_iter(0..costs.len());
+    order.sort_by_key(|&card| Reverse(total(costs[card]).to_bits()));
+    for card in order {
+        let (_, seat) = seats.pop().expect("there is a place for each card");
+        let share = &mut shares[seat];
+        share.cards.push(card);
+        share.time = added(share.time, costs[card], share.slowness);
+        left[seat] -= 1;
+        seats.extend((left[seat] > 0).then(|| (spare(share, left[seat]), seat)));
+    }
+}
+
 /// Pairs the seats with the most of something with those that have the least, again and again.
 fn level(shares: &mut [Share], costs: &[Cost], may_grow: bool) {
     let mut order: Vec<(u64, usize)> =
@@ -186,17 +212,17 @@ pub fn deal_evenly(hands: &mut Hands<'_>, cards: &[i64], deal: &Deal<'_>) -> PyR
     // Counts are surer than costs, so the trades start from even counts.
     let mut ends: Vec<f64> = shares.iter().map(|it| total(it.time) + it.slowness).collect();
     (0..seats).filter(|&seat| deal.room[seat] > 0).for_each(|seat| soonest.push(seat, ends[seat]));
-    for (card, &cost) in costs.iter().enumerate() {
+    for card in 0..costs.len() {
         let seat = soonest.pop().expect("the ledger takes no more cards than there is room for");
         let share = &mut shares[seat];
         share.cards.push(card);
-        share.time = added(share.time, cost, share.slowness);
         ends[seat] += share.slowness;
         if share.cards.len() < share.room {
             soonest.push(seat, ends[seat]);
         }
     }
     if cards.iter().any(|card| card[CHECKSUM] != 0) {
+        deal_costliest_first(&mut shares, &costs);
         level(&mut shares, &costs, deal.may_grow);
     }
     for (hand, mut share) in values.chunks_exact_mut(slots * columns).zip(shares) {

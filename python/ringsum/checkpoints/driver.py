@@ -164,11 +164,17 @@ class Checkpoints:
         ledger.wanted = sorted({*(ledger.wanted or ()), *([tag] if tag else ())})
 
     def begin(
-        self, step: int, info: Mapping[str, Any] | None = None, *, wait: bool = False
+        self,
+        step: int,
+        info: Mapping[str, Any] | None = None,
+        *,
+        wait: bool = False,
+        leaving: Iterable[str] = (),
     ) -> None:
         """Saves the state as it is now. Its weights must not change before the next `apply`.
 
-        With `wait` they may, since all is then read before this returns.
+        With `wait` they may, since all is then read before this returns. Members that are
+        `leaving` write no slice, unless no others could.
         """
         if not self.is_due:
             raise ValueError("begin() may be called only when is_due")
@@ -182,7 +188,8 @@ class Checkpoints:
         }
         ledger.wanted = None
         ledger.sick = [] if self._crew <= set(ledger.sick) else ledger.sick
-        writers = sorted(self._crew - set(ledger.sick))
+        able = self._crew - set(ledger.sick)
+        writers = sorted(able.difference(leaving) or able)
         self._enter(stage := Writing(self._member, save, writers, ledger.has_disagreed))
         # The last try may have failed because work swapped a weight out and back.
         wait |= ledger.has_disagreed or ledger.failures > 0 or len(self._crew) < 2

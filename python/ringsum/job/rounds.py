@@ -311,7 +311,8 @@ class Rounds:
             info["workers"] = self._watchdog.workers
             machine.log.note_save()
             # A score may swap an average in for the weights, and then back, on all workers alike.
-            self._checkpoints.begin(course.step, info, wait=bool(course.agenda))
+            wait, leaving = bool(course.agenda), () if course.is_pausing else course.signalled
+            self._checkpoints.begin(course.step, info, wait=wait, leaving=leaving)
 
     def _survive(self, ring: Ring) -> None:
         """Of a replica, only the first process is here, so it needs to have the whole state."""

@@ -101,7 +101,7 @@ class Report:
             times = [t for t, each in zip(self.times, self.counted, strict=True) if name in each]
             if why != "the start" and (times := [t for t in times if start < t < end]):
                 mark("a worker comes in", times[0] - 2, 2)
-        for kind, seconds in {"warn": 6, "freeze": 2, "vanish": 3.5}.items():
+        for kind, seconds in {"warn": 8, "freeze": 2, "vanish": 3.5}.items():
             for event in self.events:
                 if event["kind"] == kind and event["why"] != "a wave":
                     mark(event["why"], event["time"], seconds)
@@ -131,12 +131,17 @@ class Report:
         for why, seconds in self.outside().items():
             yield f"a machine idles {why}", len(seconds), sum(seconds)
 
+    def spent(self, counter: str) -> np.ndarray:
+        """By how much all workers' counters have grown in each step."""
+        spent, lives = np.zeros(len(self.times)), self.history.entries["step"]
+        for before, after in pairwise(lives):
+            if before["life"] == after["life"]:
+                spent[after["step"]] += after[counter] - before[counter]
+        return spent
+
     def compression(self) -> tuple[float, float]:
         """A float32 ring's bytes over those at the cards: in the median step, and in all."""
-        sent = np.zeros(len(self.times))
-        for before, after in pairwise(self.history.entries["step"]):
-            if before["life"] == after["life"]:
-                sent[after["step"]] += after["sent"] - before["sent"]
+        sent = self.spent("sent")
         plain = 8.0 * self.day.values * (self.sizes - 1)
         return float(np.median(plain[1:] / sent[1:])), plain[1:].sum() / sent.sum()
 
@@ -168,6 +173,7 @@ class Report:
         yield "compression: {:.1f}x in the median step, {:.1f}x in all".format(*self.compression())
         error = statistics.median(entry["error"] for entry in entries["sum"])
         yield f"error {error:.2f}, {saves} saves, peak memory {peak / 1e6:.0f} MB"
+        yield f"a worker's CPU in a step: {np.median(self.spent('cpu') / self.sizes):.2f} s"
         yield f"healthy workers evicted: {sorted(self.bystanders())[:3] or 'none'}"
         yield f"promises broken (conservation is not checked): {self.broken[:5] or 'none'}"
         members = self.work[1:].sum() / (self.periods[1:] @ self.sizes[1:])

@@ -137,6 +137,7 @@ class Script:
         met = digest(model.few)
         self.optimizer.step()
         fields["waited"] = round(self.updated_at - model.due, 3)
+        fields["cpu"] = round(time.process_time(), 3)
         fields["sent"] = psutil.net_io_counters(pernic=True)[os.environ["CARD"]].bytes_sent
         self.note("step", time=round(arrived, 3), step=job.step, **fields)
         if (int(self.name[1:]) + job.step) % max(1, self.day.workers // LISTERS) == 0:

@@ -63,7 +63,7 @@ def test_the_costliest_batches_meet_the_cheapest_among_a_thousand_workers():
 
     seconds = np.random.default_rng(0).gamma(4, 3, 400_000).clip(0.3, 40)
     data = Batches.by_duration(range(len(seconds)), seconds, 200.0, cost=cost)
-    assert goodput(Table(data, 4), crew_of(1000), cost, 4, seconds) > 0.955
+    assert goodput(Table(data, 4), crew_of(1000), cost, 4, seconds) > 0.98
 
 
 def test_a_cost_that_the_script_gives_is_the_one_that_is_levelled():

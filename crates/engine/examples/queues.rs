@@ -15,10 +15,13 @@ use ringsum_plan::model::{BLOCK_VALUES, hop_len};
 use ringsum_plan::{Plan, Schedule, Site};
 
 /// Rates are in bits a second, `burst` is in bytes, and the rest are counts or seconds.
-const DEFAULTS: [(&str, f64); 11] = [
+const DEFAULTS: [(&str, f64); 13] = [
     ("members", 256.0),
     ("rack", 16.0),
+    ("hall", 1e4),
     ("values", 12e6),
+    // If it is given, the model has 32 equal layers of so many columns, as in the goodput benchmark.
+    ("columns", 0.0),
     ("rate", 1e8),
     ("burst", 0.0),
     ("latency", 100e-6),
@@ -39,13 +42,16 @@ struct Model {
 }
 
 impl Model {
-    fn new(values: f64) -> Self {
+    fn new(values: f64, columns: f64) -> Self {
         let side = (0.75 * values / (12.0 * 23.0)).sqrt() / 64.0;
         let layer =
             [(4., 1.), (1., 4.), (3., 1.), (1., 1.), (2., 1.), (1., 1.), (4., 1.), (1., 4.)];
-        let shapes = layer.repeat(12).into_iter().chain([(46., 1.); 2]);
+        let mut shapes = [&layer.repeat(12)[..], &[(46., 1.); 2]].concat();
+        if columns > 0.0 {
+            shapes = vec![(values / 32.0 / columns / 64.0 / side, columns / 64.0 / side); 32];
+        }
         let (mut tiles, mut tensor_of, mut total) = (vec![0], Vec::new(), 0.0);
-        for (tensor, (rows, columns)) in shapes.enumerate() {
+        for (tensor, (rows, columns)) in shapes.into_iter().enumerate() {
             let strips = f64::ceil(rows * side);
             for _ in 0..strips as usize {
                 total += rows * side * columns * side / strips;
@@ -121,9 +127,9 @@ fn main() {
     }
     let count = |key| settings[key] as usize;
     let racks =
-        Vec::from_iter((0..count("members")).map(|it| format!("{:04}", it / count("rack"))));
+        Vec::from_iter((0..count("members")).map(|it| format!("{:04}/{:04}", it / count("hall"), it / count("rack"))));
     let sites = Vec::from_iter(racks.iter().map(|rack| Site::from(rack.as_str())));
-    let (model, slow) = (Model::new(settings["values"]), vec![false; sites.len()]);
+    let (model, slow) = (Model::new(settings["values"], settings["columns"]), vec![false; sites.len()]);
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
         let routing = Arc::new(Routing::new(&sites, &slow, rank, Schedule::Auto, &model));
         let run = Run::new(routing, Duration::ZERO);

@@ -126,10 +126,13 @@ fn main() {
         *settings.get_mut(key).expect("a known key") = value.parse().expect("a number");
     }
     let count = |key| settings[key] as usize;
-    let racks =
-        Vec::from_iter((0..count("members")).map(|it| format!("{:04}/{:04}", it / count("hall"), it / count("rack"))));
+    let racks = Vec::from_iter(
+        (0..count("members"))
+            .map(|it| format!("{:04}/{:04}", it / count("hall"), it / count("rack"))),
+    );
     let sites = Vec::from_iter(racks.iter().map(|rack| Site::from(rack.as_str())));
-    let (model, slow) = (Model::new(settings["values"], settings["columns"]), vec![false; sites.len()]);
+    let (model, slow) =
+        (Model::new(settings["values"], settings["columns"]), vec![false; sites.len()]);
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
         let routing = Arc::new(Routing::new(&sites, &slow, rank, Schedule::Auto, &model));
         let run = Run::new(routing, Duration::ZERO);

@@ -49,13 +49,13 @@ pub(crate) fn cut(
     let usual =
         count(total_bytes, block_bytes, largest_bytes, periods).min(block_count).min(most).max(1);
     let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
-    let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
+    let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES).max(block_bytes);
     let usual_bytes = total_bytes - short * short_bytes;
     let (count, mut bounds) = (short + usual, vec![0]);
     // Chunks that lie a lap apart have one owner, which gets each from its whole star. So what a
     // bound is rounded by is made up in the next lap, and no owner has the longer chunks in all.
     let is_coarse = usual_bytes / usual < FEW_BLOCKS * block_bytes;
-    let most_excess = if is_coarse { block_bytes.min(LARGEST_BYTES) as isize / 2 } else { 0 };
+    let most_excess = if is_coarse { block_bytes.min(LARGEST_BYTES / 2) as isize } else { 0 };
     let lap = lap(periods);
     let mut excesses = vec![0; lap];
     for chunk in 1..count {
@@ -88,7 +88,7 @@ fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
     if count >= 4 * short && count + short <= block_count { short } else { 0 }
 }
 
-/// The number of chunks: a multiple of the longest of `periods` that the step can afford.
+/// The number of chunks: a multiple of the longest of `periods`, or as many laps as the step affords.
 fn count(total_bytes: usize, block_bytes: usize, largest_bytes: usize, periods: &[usize]) -> usize {
     // A ring is idle in part unless it has a chunk for each member.
     let lap = lap(periods);
@@ -97,7 +97,8 @@ fn count(total_bytes: usize, block_bytes: usize, largest_bytes: usize, periods: 
     // With more chunks than that, some would hold a large block and others next to nothing.
     let most = most.min(total_bytes / block_bytes);
     let period = periods.iter().copied().rfind(|&period| period <= most).unwrap_or(1);
-    wanted.next_multiple_of(period).min(most / period * period)
+    // An owner's star loads it far more than the levels above do, so any whole lap is worth having.
+    wanted.next_multiple_of(period).min(most - most % period.min(lap))
 }
 
 /// The size of the block in which a byte of the result lies, on average over a sample of bytes.

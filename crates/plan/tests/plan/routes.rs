@@ -170,6 +170,21 @@ fn owners_get_equal_bytes_although_a_chunk_has_only_a_few_blocks() {
 }
 
 #[test]
+fn short_chunks_that_are_shorter_than_a_block_do_not_unbalance_the_owners() {
+    // Each of 32 tensors has nine strips, and a thin one.
+    let result_len = |blocks: std::ops::Range<usize>| -> usize {
+        blocks.map(|block| if block % 10 == 9 { 620 } else { 4300 }).sum()
+    };
+    let plan = Plan::new(&[""; 64], Auto, 2, 320, &result_len);
+    for member in 0..16 {
+        let chunks = plan.routes(member).into_iter().enumerate();
+        let gathered = chunks.filter(|(_, route)| !route.children.is_empty());
+        let bytes: usize = gathered.map(|(chunk, _)| result_len(plan.blocks(chunk))).sum();
+        assert!(bytes < result_len(0..320) / 16 + 4300, "{member}: {bytes}");
+    }
+}
+
+#[test]
 fn no_connection_in_a_star_carries_far_more_results_than_the_others() {
     for members in 7..=16 {
         let routes = &Step::new(&[members], Auto, 2, 12_000_000).routes[0];

@@ -71,6 +71,7 @@ pub struct Link {
     wake: Notify,
     pub(super) meter: Meter,
     open: AtomicBool,
+    /// In this ring. Of two links to one peer, the second only acknowledges them.
     pub(super) carries_chunks: AtomicBool,
     /// When anything last arrived or, before that, when the link was dialled or opened.
     heard: Mutex<Instant>,
@@ -83,14 +84,14 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(peer: Incarnation, carries_chunks: bool) -> Self {
+    pub(super) fn new(peer: Incarnation) -> Self {
         Self {
             peer,
             queue: Mutex::default(),
             wake: Notify::new(),
             meter: Meter::default(),
             open: AtomicBool::new(false),
-            carries_chunks: AtomicBool::new(carries_chunks),
+            carries_chunks: AtomicBool::new(false),
             heard: Mutex::new(Instant::now()),
             spoke: Mutex::new(Instant::now()),
             used: AtomicBool::new(true),
@@ -120,6 +121,7 @@ impl Link {
     }
 
     pub(super) fn send_chunk(&self, frame: Frame) {
+        self.carries_chunks.store(true, Relaxed);
         self.queue.lock().chunks.push_back(frame);
         self.wake.notify_one();
     }

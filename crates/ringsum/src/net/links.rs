@@ -97,7 +97,7 @@ impl<L: Listen> Links<L> {
         opening: impl Future<Output = Result<Stream, DialError>> + Send + 'static,
     ) {
         let Some(listener) = self.listener.upgrade() else { return };
-        let link = Arc::new(Link::new(peer, self.sinks.contains(&peer)));
+        let link = Arc::new(Link::new(peer));
         let (carried, tail_probe) = (link.clone(), self.tail_probe.clone());
         let task = self.runtime.spawn(async move {
             let _alarm = listener.alarm();
@@ -165,7 +165,7 @@ impl<L: Listen> Links<L> {
         for watched in self.peers.values().flatten() {
             // What it carried for the last ring says nothing about this one.
             watched.link.meter.take();
-            watched.link.carries_chunks.store(sinks.contains(&watched.link.peer), Relaxed);
+            watched.link.carries_chunks.store(false, Relaxed);
         }
         self.sinks = sinks;
     }
@@ -278,7 +278,7 @@ impl<L: Listen> Links<L> {
         // queue has yet to learn anything.
         let busy_round_trip = LazyCell::new(|| {
             let links = self.peers.values().flatten().map(|watched| &watched.link);
-            let busy = links.filter(|link| link.carries_chunks.load(Relaxed));
+            let busy = links.filter(|link| self.sinks.contains(&link.peer));
             busy.map(|link| link.meter.longest_round_trip()).max().unwrap_or_default()
         });
         let mut all = self.peers.values().flatten().map(|watched| &watched.link);

@@ -44,7 +44,8 @@ impl Picks {
         let (upper_digits, lower_digits) = ((chunk / period) as u64, (chunk % period) as u64);
         let lap = self.lap(group.level) as u64;
         // A group smaller than the largest has no digit for each part: the jitter shares them out.
-        let jitter = golden(upper_digits / lap);
+        // It starts at its largest, so that the first chunks, which are sent last, go to different parts.
+        let jitter = FINE - 1 - golden(upper_digits / lap);
         // Without the skew, a step with fewer chunks than a period would never pick the last parts.
         let skew = golden(lower_digits) * lap;
         // The jitter never carries into the digit, so groups of the largest size pick in strict order.
@@ -56,4 +57,24 @@ impl Picks {
 /// Multiples of the golden ratio, modulo one, in units of `1 / FINE`: any run is spread evenly.
 fn golden(index: u64) -> u64 {
     index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - FINE.ilog2())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::site::Site;
+
+    /// Nothing hides their trip, and a member with two of them would take twice as long.
+    #[test]
+    fn a_rack_that_lacks_a_member_gives_the_last_chunks_to_different_members() {
+        for size in 13..16 {
+            let racks = [vec!["a"; size], vec!["b"; 16]].concat();
+            let tree = Tree::new(&Vec::from_iter(racks.into_iter().map(Site::from)), 4);
+            let (picks, rack) = (Picks::new(&tree), &tree.groups()[0]);
+            let places = BTreeSet::from_iter((0..5).map(|chunk| picks.pick(rack, chunk)));
+            assert_eq!(places.len(), 5, "in a rack of {size}");
+        }
+    }
 }

@@ -117,6 +117,8 @@ struct Member {
     /// When each direction of its link has sent all that it has.
     out_free: f64,
     in_free: f64,
+    /// For how long each has been busy.
+    busy: [f64; 2],
 }
 
 fn main() {
@@ -136,7 +138,7 @@ fn main() {
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
         let routing = Arc::new(Routing::new(&sites, &slow, rank, Schedule::Auto, &model));
         let run = Run::new(routing, Duration::ZERO);
-        Member { run, busy_threads: 0, out_free: f64::MIN, in_free: f64::MIN }
+        Member { run, busy_threads: 0, out_free: f64::MIN, in_free: f64::MIN, busy: [0.0; 2] }
     }));
 
     let at = |seconds: f64, rank, event| Reverse((Duration::from_secs_f64(seconds), rank, event));
@@ -158,6 +160,7 @@ fn main() {
             Event::AtThePort(frame) => {
                 let takes = frame.bytes as f64 * seconds_per_byte;
                 member.in_free = member.in_free.max(now - takes - burst) + takes;
+                member.busy[1] += takes;
                 longest_queue = longest_queue.max((member.in_free - now) / seconds_per_byte);
                 let arrives = member.in_free.max(now) + settings["latency"];
                 events.push(at(arrives, rank, Event::Arrived(frame)));
@@ -186,6 +189,7 @@ fn main() {
         for (to, frame) in member.run.outgoing.drain(..) {
             let takes = frame.bytes as f64 * seconds_per_byte;
             member.out_free = member.out_free.max(now - burst) + takes;
+            member.busy[0] += takes;
             let event = Event::AtThePort(Frame { from: rank, ..frame });
             events.push(at(member.out_free.max(now), to, event));
         }
@@ -214,5 +218,10 @@ fn main() {
         "{exposed:.3} s, {:.2}x the floor, {chunks} chunks, at most {:.0} kB at a port",
         exposed / floor,
         longest_queue / 1e3
+    );
+    let [out, into] = [0, 1].map(|way| members.iter().map(|it| it.busy[way]).fold(0.0, f64::max));
+    let mean = members.iter().map(|it| it.busy[0]).sum::<f64>() / members.len() as f64;
+    println!(
+        "links were busy for {mean:.3} s on average, and at most {out:.3} out and {into:.3} in"
     );
 }

@@ -1,11 +1,16 @@
-"""Trains the speech example until it is killed, and prints how many batches have counted."""
+"""Trains the speech example until it is killed, and prints how many batches have counted.
+
+A step has four micro-batches, whose numbers of clips vary by 25%.
+"""
 
 import itertools
 import json
 import os
+import random
 import socket
 import sys
 import time
+from contextlib import nullcontext
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
@@ -15,12 +20,24 @@ import torch.distributed as dist
 from ringsum.torch import Batches, Job
 from torch.nn.functional import cross_entropy
 
-from benchmarks.pytorch.worker import CLIPS, wrap
+from benchmarks.pytorch.worker import wrap
 from examples.speech.conformer import Conformer
 from examples.speech.recordings import FEATURES, UNITS, Recordings
 
+MICRO_BATCHES, MEAN_CLIPS, EPOCH_CLIPS = 4, 8, 400_000
 SAVE_EVERY_SECONDS = 5
 TORCHFT_TIMEOUT = timedelta(seconds=2)
+
+
+def draw_clips(dice: random.Random) -> int:
+    return max(2, round(MEAN_CLIPS * dice.lognormvariate(-(0.25**2) / 2, 0.25)))
+
+
+def uneven_batches(seed: int, epoch: int) -> list[range]:
+    dice, batches = random.Random(f"{seed} {epoch}"), [range(0)]
+    while (start := batches[-1].stop) < EPOCH_CLIPS:
+        batches.append(range(start, min(start + draw_clips(dice), EPOCH_CLIPS)))
+    return batches[1:]
 
 
 class Trainer:
@@ -30,7 +47,7 @@ class Trainer:
         self.recordings, self.module = Recordings(), Conformer(FEATURES, UNITS)
         self.optimizer = torch.optim.AdamW(self.module.parameters(), 0.002, fused=True)
 
-    def with_job(self) -> None:
+    def with_job(self, *, two_rounds: bool) -> None:
         def loss(batch: tuple[torch.Tensor, ...]) -> torch.Tensor:
             return cross_entropy(self.module(*batch[:2]), batch[2])
 
@@ -42,8 +59,10 @@ class Trainer:
         counted = {"batches": 0}
         settings = {"checkpoints": self.folder, "state": {"counted": counted}, "progress": False}
         job = Job(self.module, self.optimizer, **settings)
-        data = Batches(range(10**7), CLIPS, self.recordings.random_clips)
-        job.run(loss, data, epochs=1, update=update)
+        clips, collate = range(EPOCH_CLIPS), self.recordings.random_clips
+        data = Batches(clips, uneven_batches, collate, durations=[1] * EPOCH_CLIPS)
+        options = {"micro_batches": MICRO_BATCHES, "two_rounds": two_rounds}
+        job.run(loss, data, epochs=100, update=update, **options)
 
     def with_ddp(self, method: str) -> None:
         dist.init_process_group("gloo")
@@ -55,9 +74,7 @@ class Trainer:
         for step in itertools.count(first):
             loss = self._backward(model, step)
             self._update()
-            if method == "alone":
-                dist.barrier()  # A step's compute is its slowest worker's.
-            say(step * dist.get_world_size(), loss)
+            say(step * MICRO_BATCHES * dist.get_world_size(), loss)
             if self.rank == 0 and time.monotonic() > saved_at + SAVE_EVERY_SECONDS:
                 torch.save(self._state() | {"step": step}, draft := path.with_suffix(".draft"))
                 draft.replace(path)
@@ -94,13 +111,17 @@ class Trainer:
                 for gradient, part in zip(gradients, parts, strict=True):
                     gradient.copy_(part.view_as(gradient))
                 self._update()
-                say(manager.batches_committed(), loss)
+                say(MICRO_BATCHES * manager.batches_committed(), loss)
 
     def _backward(self, model: torch.nn.Module, step: int) -> float:
         self.optimizer.zero_grad()
-        speech, hidden, units = self.recordings.batch(CLIPS, self.rank, step)
-        (loss := cross_entropy(model(speech, hidden), units)).backward()
-        return loss.item()
+        dice, total = random.Random(f"{self.rank} {step}"), 0.0
+        for left in reversed(range(MICRO_BATCHES)):
+            speech, hidden, units = self.recordings.batch(draw_clips(dice), self.rank, step, left)
+            with getattr(model, "no_sync", nullcontext)() if left else nullcontext():
+                (loss := cross_entropy(model(speech, hidden), units) / MICRO_BATCHES).backward()
+            total += loss.item()
+        return total
 
     def _update(self) -> None:
         torch.nn.utils.clip_grad_norm_(self.module.parameters(), 1.0)
@@ -120,8 +141,8 @@ def say(batches: int, loss: float) -> None:
 
 if __name__ == "__main__":
     method, trainer = sys.argv[1], Trainer(Path(sys.argv[2]))
-    if method == "job":
-        trainer.with_job()
+    if method.startswith("job"):
+        trainer.with_job(two_rounds=method == "job-two-rounds")
     elif method == "torchft":
         trainer.with_torchft()
     else:

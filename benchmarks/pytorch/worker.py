@@ -26,11 +26,14 @@ def wrap(method: str, module: nn.Module, optimizer: torch.optim.Optimizer) -> nn
         return module
     if method == "ringsum":
         return ringsum.torch.DataParallel(module, optimizer)
-    if method == "powersgd":
+    if method.startswith("powersgd"):
         # On Gloo, the chained allreduces of several buckets can start in different orders.
         model = DistributedDataParallel(module, bucket_cap_mb=25)
         state = powerSGD_hook.PowerSGDState(
-            None, matrix_approximation_rank=4, start_powerSGD_iter=2
+            None,
+            matrix_approximation_rank=int(method.partition("-")[2] or 4),
+            start_powerSGD_iter=2,
+            batch_tensors_with_same_shape=True,
         )
         model.register_comm_hook(state, powerSGD_hook.powerSGD_hook)
         return model

@@ -20,6 +20,7 @@ from ringsum.torch import private
 _FIRST_PAGE = 256
 _DIGIT_BITS, _DIGITS = 11, 6
 """An integer travels as digits, whose sums over 8,192 workers float32 holds exactly."""
+_SHIFTS = _DIGIT_BITS * np.arange(_DIGITS)[:, None]
 
 
 class Sums:
@@ -139,10 +140,11 @@ def _check_shape(name: str, known: list[int], given: list[int]) -> None:
 
 def _digits(values: Tensor) -> Tensor:
     """The last has the sign."""
-    shifted = [values >> (_DIGIT_BITS * place) for place in range(_DIGITS)]
-    return torch.cat([each & ((1 << _DIGIT_BITS) - 1) for each in shifted[:-1]] + shifted[-1:])
+    rows = values.numpy() >> _SHIFTS
+    rows[:-1] &= (1 << _DIGIT_BITS) - 1
+    return torch.from_numpy(rows.reshape(-1))
 
 
 def _integers(digits: Tensor) -> Tensor:
-    rows = digits.long().view(_DIGITS, len(digits) // _DIGITS)
-    return torch.stack([row << (_DIGIT_BITS * place) for place, row in enumerate(rows)]).sum(0)
+    rows = digits.numpy().astype(np.int64).reshape(_DIGITS, len(digits) // _DIGITS)
+    return torch.from_numpy((rows << _SHIFTS).sum(0))

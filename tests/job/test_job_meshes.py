@@ -197,6 +197,12 @@ class ForgetsTheMesh(Transformer):
         super().main()
 
 
+class GivesASlice(Transformer):
+    def main(self):
+        self.options = {**self.options, "replica": self.options["replica"]["dp"]}
+        super().main()
+
+
 class Unseeded(Transformer):
     def make_model(self):
         model = super().make_model()
@@ -224,7 +230,8 @@ class ShardsOverAll(Transformer):
         (ForgetsTheMesh, "dp=2 tp=2", 'Give Job replica=mesh, with mesh_dim_names=("dp", "tp")'),
         (ForgetsTheMesh, "tp=4", "model.words.weight is not cut as the replica's mesh says"),
         (ShardsOverAll, "tp=4", "model.extra.weight is not cut as the replica's mesh says"),
-        (Transformer, "dp=2 cp=2", "Job has no pipeline, context or expert parallelism"),
+        (GivesASlice, "dp=2 tp=2", "the mesh of all the default group, and no slice"),
+        (Transformer, "cp=4", "Job has no pipeline, context or expert parallelism"),
         (Transformer, "dp_replicate=4 dp=1", "a mesh that only replicates"),
         (Unseeded, "dp=2 tp=2", "the same part of model/norm.bias, with different values"),
         (NormsItsHeads, "dp=2 tp=2", "all hold blocks.1.attention.head_norm.weight, and get"),

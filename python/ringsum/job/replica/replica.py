@@ -30,8 +30,9 @@ from ringsum.torch.support import check_parameters
 _OWN_GROUP = (
     "a replica is restarted alone, so it must have a default process group of its own. Launch "
     "with `ringsum run --processes P --group replica`, or with `torchrun --standalone` and "
-    "RINGSUM_REPLICA on each server, and give Job replica=torch.distributed.group.WORLD"
+    "RINGSUM_REPLICA on each server, and give Job that group, or a mesh of it, as replica="
 )
+_WHOLE_MESH = f"give replica= the mesh of all the default group, and no slice. And {_OWN_GROUP}"
 _OF_A_FLEET = "RINGSUM_COORDINATOR", "RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS"
 _NOBODY = {"coordinator": "nobody", "name": "w0", "workers": 1}
 _FAILED = 1
@@ -45,7 +46,7 @@ class Replica:
                 "init_process_group()"
             )
         if (group if isinstance(group, int) else group.size()) != dist.get_world_size():
-            raise JobError(_OWN_GROUP)
+            raise JobError(_WHOLE_MESH if isinstance(group, DeviceMesh) else _OWN_GROUP)
         device = next(objects["model"].parameters()).device
         self._place = Place(dist.group.WORLD, device, own_ranks=True)
         is_in_fleet = options.get("coordinator") or any(map(os.getenv, _OF_A_FLEET))
@@ -66,15 +67,12 @@ class Replica:
     def check(self, parameters: Mapping[str, nn.Parameter], loss_scale: object) -> None:
         """`parameters` are those whose gradients are summed."""
         check_parameters({name: private.local(each) for name, each in parameters.items()})
-        for each, needed in (
-            (self._sharded, "reset_iter_state"),
-            ([self._teams.group], "register_pre_hook"),
-        ):
-            if any(each) and not hasattr(each[0], needed):
-                raise JobError(
-                    f"this PyTorch lacks {needed}(), so a sharded model could not go on after a "
-                    "batch has failed. Upgrade it, or leave the model whole"
-                )
+        needs = {"reset_iter_state": self._sharded[:1], "register_pre_hook": [self._teams.group]}
+        if lacking := [name for name, of in needs.items() if any(of) and not hasattr(of[0], name)]:
+            raise JobError(
+                f"this PyTorch lacks {lacking[0]}(), so a sharded model could not go on after a "
+                "batch has failed. Upgrade it, or leave the model whole"
+            )
         if loss_scale and self.is_sharded:
             raise JobError("loss_scale is for a whole model; with a sharded one, train in bfloat16")
 

@@ -11,7 +11,6 @@ from ringsum.job.errors import JobError
 from ringsum.replicas import fsdp
 from ringsum.replicas.shards import is_dtensor
 
-_TP = "tp"
 _MESH = (
     'Give Job replica=mesh, with mesh_dim_names=("dp", "tp"). Give parallelize_module mesh["tp"], '
     'and then fully_shard mesh["dp"]'
@@ -29,13 +28,13 @@ class Teams:
         self.captains, self.group = [*range(dist.get_world_size())], None
         """Each process's captain. The process group of this team, if that has several."""
         for at, name in enumerate((mesh and mesh.mesh_dim_names) or ()):
-            if mesh.size(at) > 1 and name == _TP:
+            if mesh.size(at) == 1:
+                continue
+            if name == "tp":
                 self.group = mesh.get_group(at)
                 for team in mesh.mesh.movedim(at, -1).reshape(-1, mesh.size(at)).tolist():
                     self.captains = [min(team) if x in team else x for x in self.captains]
-            elif mesh.size(at) > 1 < mesh.ndim and not (
-                "dp" in name or name in ("replicate", "shard")
-            ):
+            elif "dp" not in name and name not in ("replicate", "shard"):
                 raise JobError(
                     f'the mesh has a dimension {name!r}. Name it "tp" if its processes work on one '
                     'batch, or give it "dp" in its name if each has its own. Job has no pipeline, '

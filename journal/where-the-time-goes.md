@@ -132,3 +132,7 @@ The hard cases that it found:
 | Idle connections are not silent. | Each sends four heartbeats a second. With their acknowledgements, those were about half of one machine's 2,300 packets a second, which is what the tunnels' time went to. |
 
 One start was lost, since a port of the S3 server was taken. The workers failed, and named the cause.
+
+## The day again, with cores to spare
+
+The starved machines left a question: what do the day's faults cost when a step is near its compute? So the same 504 cores are pooled in 63 machines, each a rack of 16 workers, whose traffic mostly needs no tunnel.

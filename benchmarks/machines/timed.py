@@ -29,8 +29,8 @@ from torch import Tensor
 from benchmarks.goodput.rows import BATCH_SECONDS, SPEECH, STEP_SECONDS, SpeechCost
 from benchmarks.machines.probe import Probe
 
-STAGES, OFFSETS, SAMPLE, MOST_BATCHES = 32, 1 << 20, 256, 1 << 18
-DAY_BATCHES = 4
+STAGES, OFFSETS, SAMPLE = 32, 1 << 20, 256
+DAY_BATCHES, EPOCHS = 4, 8
 
 
 def sleep_until(moment: float) -> None:
@@ -78,7 +78,7 @@ class Script:
             for at, weight in enumerate(self.tensors)
         ]
         self.durations = np.random.default_rng(given.seed).gamma(4, 3, given.items).clip(0.3, 40)
-        self.seen = np.zeros(MOST_BATCHES, np.int64)
+        self.seen = np.zeros(given.items, np.uint8)
         """For each batch, a bit for each epoch in which it has counted."""
         self.optimizer = torch.optim.AdamW(self.tensors, 1e-3, fused=True)
         self.job = Job(
@@ -100,7 +100,9 @@ class Script:
             data = Batches(items, 1, list)
         self.probe.say(built=True)
         micro_batches = DAY_BATCHES if self.is_day else 1
-        self.job.run(self.loss, data, epochs=60, update=self.update, micro_batches=micro_batches)
+        self.job.run(
+            self.loss, data, epochs=EPOCHS, update=self.update, micro_batches=micro_batches
+        )
 
     def cost(self, items: list[int]) -> float:
         if not self.is_day:
@@ -154,7 +156,7 @@ class Script:
             self.probe.say(wrong=f"step {job.step} has summed other batches than it lists")
         if (self.seen[units] >> epochs & 1).any():
             self.probe.say(wrong=f"step {job.step} counts a batch again")
-        np.bitwise_or.at(self.seen, units, 1 << epochs)
+        np.bitwise_or.at(self.seen, units, (1 << epochs).astype(np.uint8))
         mean = torch.cat([self.tensors[at].grad.view(-1)[:SAMPLE] for at in self.sampled])
         true = job.sums["sample"] / job.weight
         if self.is_day:
@@ -179,7 +181,7 @@ if __name__ == "__main__":
     parser.add_argument("records", type=Path, help="a folder on this host")
     parser.add_argument("--values", type=float, default=1.2e9)
     parser.add_argument("--day", action="store_true")
-    parser.add_argument("--items", type=int, default=MOST_BATCHES, help="in the data")
+    parser.add_argument("--items", type=int, default=1 << 18, help="in the data")
     parser.add_argument("--save-every", default="10", help='steps, or a time such as "90s"')
     parser.add_argument("--card", default="eth0", help="the network's interface")
     parser.add_argument("--seed", type=int, default=0)

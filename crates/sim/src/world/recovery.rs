@@ -130,7 +130,9 @@ impl World {
             self.env.stats.refused_restorations += 1;
             self.restart_job();
         } else {
-            let awaits_turns = self.has_stepped(watch) && self.is_whole(&staff);
+            let awaits_turns = self.has_stepped(watch)
+                && self.is_whole(&staff)
+                && self.starved(watch).all(|host| Some(host) == self.env.scenario.straggler);
             let turns =
                 self.env.scenario.longest_convalescence(awaits_turns.then_some(staff.len()));
             let bound = HEALING_BOUND + turns;
@@ -152,9 +154,14 @@ impl World {
 
     /// Whether every worker has had a gradient counted, however often it was skipped.
     fn starves_nobody(&self, watch: Watch) -> bool {
+        self.starved(watch).next().is_none()
+    }
+
+    /// The hosts of those that have not.
+    fn starved(&self, watch: Watch) -> impl Iterator<Item = usize> {
         let (_, view) = self.env.checker.last_sum().expect("it has stepped");
-        let mut processes = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
-        processes.all(|process| process.has_counted_since(watch.step))
+        let processes = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
+        processes.filter(move |it| !it.has_counted_since(watch.step)).map(|it| host_of(it.id()))
     }
 
     /// Whether the last sum was of all workers, so that the ledger has seen every residual.

@@ -62,7 +62,11 @@ pub enum Proposal {
     WriteOff {
         of: Incarnation,
     },
-    /// This worker has closed: a leaver with some residual left, or a member that no view has heard.
+    /// This member has closed, too late for the view that still lists it.
+    Closed {
+        of: Incarnation,
+    },
+    /// This leaver has closed before it had handed all its residual over.
     GaveUp {
         of: Incarnation,
     },
@@ -241,7 +245,16 @@ impl Decision<'_> {
     /// One that must end, or has left, is still told so, should it be alive after all.
     fn reason_of(&self, Absentee { worker, reason, .. }: &Absentee) -> Reason {
         let is_missed = reason.may_return() || *reason == Reason::Died;
-        if is_missed && self.is_said_gone(worker.incarnation) { Reason::Gone } else { *reason }
+        match *reason {
+            _ if is_missed && self.is_said_gone(worker.incarnation) => Reason::Gone,
+            reason => self.unless_closed(worker.incarnation, reason),
+        }
+    }
+
+    fn unless_closed(&self, of: Incarnation, reason: Reason) -> Reason {
+        let is_missed = matches!(reason, Reason::Died | Reason::Silent);
+        let has_closed = is_missed && self.proposals.contains(&Proposal::Closed { of });
+        if has_closed { Reason::Closed } else { reason }
     }
 
     /// Where the ring ends. A round that any reporter committed stands. Otherwise the attempt in
@@ -463,6 +476,7 @@ impl Decision<'_> {
                     let norm = self.norm(rank, version, end);
                     let reason =
                         if self.fell_silent(rank, reason) { Reason::Silent } else { reason };
+                    let reason = self.unless_closed(worker.incarnation, reason);
                     next.absent.push(Absentee { worker, version, gone, ended: end, reason, norm });
                 }
             }

@@ -174,6 +174,11 @@ impl Consensus {
             Proposal::WriteOff { of } => {
                 self.view.absent.iter().any(|a| a.worker.incarnation == of)
             }
+            Proposal::Closed { of } => {
+                let is_missed = |reason| matches!(reason, Reason::Died | Reason::Silent);
+                let mut absent = self.view.absent.iter().filter(|it| is_missed(it.reason));
+                self.view.rank_of(of).is_some() || absent.any(|it| it.worker.incarnation == of)
+            }
             Proposal::GaveUp { of } => {
                 self.view.rank_of(of).is_some() || self.is_current(&Proposal::WriteOff { of })
             }
@@ -444,13 +449,13 @@ impl Consensus {
     }
 
     /// These reports are of our last ring. Our view may have been written just before a member
-    /// closed, which would then pass for dead, and have its place and its residual kept for it.
+    /// closed, which would then pass for dead, and have its residual awaited.
     pub(super) fn give_up_on_the_closed(&mut self, reports: &Reports) {
         let last = self.last_view.clone();
         for member in reports.closed().filter_map(|rank| last.members.get(rank)) {
             let of = member.worker.incarnation;
             if !last.is_lockstep && self.view.rank_of(of).is_some() {
-                self.propose(Proposal::GaveUp { of });
+                self.propose(Proposal::Closed { of });
             }
         }
     }

@@ -71,7 +71,7 @@ fn a_member_that_closes_as_the_next_view_is_written_is_not_awaited() {
         if !is_heard_first {
             a.receive(d, closes.clone(), SECOND);
         }
-        assert_eq!(a.proposals, [Proposal::GaveUp { of: d }]);
+        assert_eq!(a.proposals, [Proposal::Closed { of: d }]);
     }
 }
 

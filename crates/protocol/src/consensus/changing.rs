@@ -174,6 +174,11 @@ impl Consensus {
             Proposal::WriteOff { of } => {
                 self.view.absent.iter().any(|a| a.worker.incarnation == of)
             }
+            Proposal::Closed { of } => {
+                let is_missed = |reason| matches!(reason, Reason::Died | Reason::Silent);
+                let mut absent = self.view.absent.iter().filter(|it| is_missed(it.reason));
+                self.view.rank_of(of).is_some() || absent.any(|it| it.worker.incarnation == of)
+            }
             Proposal::GaveUp { of } => {
                 self.view.rank_of(of).is_some() || self.is_current(&Proposal::WriteOff { of })
             }
@@ -443,6 +448,18 @@ impl Consensus {
         }
     }
 
+    /// These reports are of our last ring. Our view may have been written just before a member
+    /// closed, which would then pass for dead, and have its residual awaited.
+    pub(super) fn give_up_on_the_closed(&mut self, reports: &Reports) {
+        let last = self.last_view.clone();
+        for member in reports.closed().filter_map(|rank| last.members.get(rank)) {
+            let of = member.worker.incarnation;
+            if !last.is_lockstep && self.view.rank_of(of).is_some() {
+                self.propose(Proposal::Closed { of });
+            }
+        }
+    }
+
     /// Another worker has shown us the view of its ring.
     pub fn offer(&mut self, view: Arc<View>, now: Duration) {
         if view.run == self.view.run && view.ring.number > self.view.ring.number {
@@ -471,7 +488,7 @@ impl Consensus {
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
         let last = std::mem::replace(&mut self.view, view.clone());
-        self.tree = CommitTree::of(&view);
+        (self.tree, self.last_view) = (CommitTree::of(&view), last.clone());
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.recount_leavers(&last);
         self.inherited = Default::default();
@@ -492,6 +509,10 @@ impl Consensus {
         }
 
         let closures = self.closures();
+        if let Phase::Stopped(change) = &self.phase {
+            let excused = change.reports.excused.clone();
+            self.give_up_on_the_closed(&Reports { excused, ..Reports::default() });
+        }
         if view.is_lockstep {
             self.enter_in_lockstep();
         }

@@ -135,4 +135,68 @@ One start was lost, since a port of the S3 server was taken. The workers failed,
 
 ## The day again, with cores to spare
 
-The starved machines left a question: what do the day's faults cost when a step is near its compute? So the same 504 cores are pooled in 63 machines, each a rack of 16 workers, whose traffic mostly needs no tunnel.
+The starved machines left a question: what do the day's faults cost when a step is near its compute? So the same 504 cores were pooled in 63 machines. Each was a rack of 16 workers, 1,008 in all, whose traffic mostly needed no tunnel.
+That makes the day easier in one way: a worker's own link is not limited, so sums and copies inside a rack are free. The agents had `--grace 25`. Each column is one run.
+
+| | first: 764edf6e | second: a merge of 5dd4ca10, 08617a52 and 89f12972 | third: the same build |
+|---|---|---|---|
+| the line between the halls | 200 Mbit/s | not capped | 200 Mbit/s |
+| core-seconds stolen from the usual machine in a step | 2.1 | 0.6 | |
+| a step before any fault | 2.87 s | 2.02 s | 2.0 to 2.2 s |
+| the longest step while the warned third came back | **62 s** | 5.0 s | 6.0 s |
+| healthy members evicted then | dozens | none | one |
+| goodput | 33% in 310 s | **54%** in 250 s | ended after that return |
+
+No answer was wrong in any. The first ended at its first epoch's end, by a bug of the benchmark's. All 1,008 then resumed from its last checkpoint, and stepped again 54 s after the command.
+
+The second run:
+
+| | half | 90% | last | the limit, and how it was counted |
+|---|--:|--:|--:|---|
+| **A step before any fault** (median of steps 3 to 20) | | | **2.02 s** | **1.5 s of compute, so 1.34 times the limit** |
+| **The whole day: 101 steps** | | | **250 s** | **135 s, so 1.86 times the limit.** That is the batches' cost, shared out among the workers that were up |
+| *Seconds after the last commit, before any fault, until* | | | | |
+| the next batch has begun | 0.09 | 0.13 | 0.32 | the update, which took 0.06 |
+| the gradient is handed in | 1.58 | 1.65 | 1.92 | 1.5 |
+| the last chunk is encoded | 1.84 | 1.93 | 1.98 | |
+| the result is held | 1.98 | 1.99 | 2.00 | |
+| the commit is heard | 2.02 | 2.03 | 2.06 | |
+| *Seconds after the command, until* | | | | |
+| the model is built | 10.7 | 12.9 | 16.7 | the script's own |
+| the first step is applied | 27.0 | 27.5 | 28.2 | 18, the last model and one step |
+| *Single requests, in the whole day* | *typical* | *slowest 1%* | *worst* | |
+| a step | 2.30 | 4.96 | 8.08 | the worst was the silent third's |
+| a slice's upload | 0.43 | 0.76 | 0.80 | |
+| a save, until it is confirmed (of four) | 9.6 | | 12.3 | one step |
+| a warned worker's stepping out (of 344) | 8.0 | | 11.5 | the step under way |
+| its whole hand-over, which all 344 ended | 12.4 | | 15.1 | |
+| a join, from its model to its first batch (of 679) | 10.4 | 22.3 | 35.2 | a copy and a step, about 3 |
+| the pause of all, until its exact save | | | 23 | |
+| *Share of the machines' time until 90% held the result: before any fault, and in the whole day* | | | | |
+| computing: the passes | 72.9% | 60.9% | | |
+| computing: update, data and bookkeeping | 5.8% | 6.0% | | |
+| computing: the sum | 4.1% | 5.6% | | |
+| sending, after the passes | 0.1% | 0.5% | | |
+| on disk | 0.0% | 0.0% | | |
+| waiting for later gradients | 14.9% | 20.5% | | |
+| waiting for others' chunks | 1.8% | 6.1% | | |
+| waiting for the commit | 0.4% | 0.5% | | |
+
+**Why the last were last: slower machines, and faults.** Dealing by cost had nine in ten done within 0.07 s of the median. The last was 0.27 s later, and after it the sum took only 0.1 s.
+The ten last workers' machines mostly lost 1.6 to 4 cores to theft, where the usual one lost 0.2. The longest steps were the silent third's and the two returns'.
+
+Goodput counts a worker from its script's start, and so leaves out one more loss. **The silent third's replacements waited 35 s for their seats**, since the agents' roll call was waiting for the dead. The warned third's waited 5 s.
+
+### A return that stopped the ring for a minute
+
+In the first run, 336 joiners came within ten seconds. The ring then made 22 view changes, and over 80 attempts, with no commit. Most views admitted a few more joiners, and evicted a few healthy members, who came straight back.
+It ended only when the next third went silent, so we do not know whether it would have ended by itself.
+
+- Nearly every link that we saw fail crossed the line, and most had one end on the first machine. That machine holds the top two levels of the commit tree, so it passes on the most reports. It sent 706 MB in that step, and the usual one 206.
+- A third's return opened 98,000 connections in 25 s in the second run, and 252,000 in the third. In calm times there were 1,200 to 4,300. A joiner asks up to 512 members for their digests, half of them across the line.
+- That traffic does not shrink with the model. So on a line at a 200th of its real rate it weighs 200 times too much, and a real 40 Gbit/s would carry it.
+
+The third run shows the same beginning with the cap, and the second shows none without it. Its machines were less robbed than the first's, and its build later, and it recovered after one eviction. So **the likely trigger is of our scaling, but nothing stops the ring from feeding such a storm**: a stopped ring admits whoever has applied.
+Holding admissions until a round has committed is the first thing to try. It was not built, since we cannot yet make the stall on demand.
+
+Three wrong guesses: that whole views were flooded (members get deltas), that missed rounds had their holders in one rack (they are hashed), and that the first member's role had it evicted in the starved day.

@@ -200,3 +200,7 @@ The third run shows the same beginning with the cap, and the second shows none w
 Holding admissions until a round has committed is the first thing to try. It was not built, since we cannot yet make the stall on demand.
 
 Three wrong guesses: that whole views were flooded (members get deltas), that missed rounds had their holders in one rack (they are hashed), and that the first member's role had it evicted in the starved day.
+
+## After the changes that these tables led to
+
+The question: at the reference's ratio on 250 machines, and in the day of 1,008, what have the changes to the codec, the wire and the view change gained?

@@ -14,9 +14,9 @@ from ipaddress import IPv4Address
 from pathlib import Path
 
 import numpy as np
+import psutil
 import ringsum
 from ringsum.core.settings import resolve
-from ringsum.lab.bench.worker import own_address
 
 from benchmarks.machines.probe import Probe, counters
 
@@ -45,8 +45,9 @@ def dial(address: list[int]) -> socket.socket:
 
 def main(records: Path, size: int, fans: list[int], rounds: int, card: str) -> None:
     probe, workers = Probe(records / f"{os.uname().nodename}-bare.jsonl", card), resolve().workers
-    listener = socket.create_server((own_address(), 0), backlog=max(fans))
-    host, port = listener.getsockname()
+    host = next(it.address for it in psutil.net_if_addrs()[card] if it.family == socket.AF_INET)
+    listener = socket.create_server((host, 0), backlog=max(fans))
+    port = listener.getsockname()[1]
     table = np.zeros((workers, 5), np.float32)
     with ringsum.join({"table": table.shape}, bits=32, min_workers=workers) as ring:
         rank = ring.members.index(ring.name)

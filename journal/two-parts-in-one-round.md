@@ -82,6 +82,6 @@ The trees' and the codec's changes up to 831afaf7 came after the table above. Wi
 
 Two more runs of two rounds, and the release's one pass, were cut off by the time limit that we had set, most of which goes into starting the workers.
 
-- **Four passes are 70 ms slower than the release.** We did not trace it. The sum is near its floor of 230 ms, but the parts add up to 30 to 60 ms less than the step, so time goes between a vote and the commit. The new codec's greater CPU time is a suspect.
+- **Four passes are 70 ms slower than the release.** [It was the wire](full-links.md), and the guess that follows was wrong. The sum is near its floor of 230 ms, but the parts add up to 30 to 60 ms less than the step, so time goes between a vote and the commit. The new codec's greater CPU time is a suspect.
 - **Two rounds** exposed 101 ms for a floor of 40, and stretched the compute by 66. Two workers share each core there, with the codec's work doubled. On 8 workers an earlier form had a median step of 1.56 s, for 1.75.
 - **One pass** exposes only 16 ms of the sum. The other 80 are before the last hand-in, with eight workers on each core, so a fleet may see less. Nothing was changed for this row.

@@ -145,7 +145,8 @@ class Delegate:
             return None
         elif found.admits(self._agent, self._terms.claim) and found.phase in (GATHERING, RUNNING):
             self._launch = found.identity
-        self._since_roll = self._since_roll + passed if known and known.roll == found.roll else 0
+        is_same_call = known and (known.roll, known.awaited) == (found.roll, found.awaited)
+        self._since_roll = self._since_roll + passed if is_same_call else 0
         is_same_epoch = known and known.epoch == found.epoch
         self._since_epoch = self._since_epoch + passed if is_same_epoch else 0
         self.roster = found
@@ -188,10 +189,8 @@ class Delegate:
         for other, report in reports.items() if is_settled and self._is_refused_by(roster) else ():
             if roster.admits(other, report.claim) and report.roll > since:
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
-        ages = self._since_roll, self._since_epoch
-        sight = rules.Sight(
-            reports, *ages, self._stepping, partial(self._lost, roster), self._skipped
-        )
+        ages, lost = (self._since_roll, self._since_epoch), partial(self._lost, roster)
+        sight = rules.Sight(reports, *ages, self._stepping, lost, self._skipped, self.period)
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
 

@@ -121,6 +121,8 @@ class Roster:
     epoch: int = 0
     """Counts changes of phase and arrivals. Agents time their waits from its last change."""
     roll: int = 1
+    awaited: int = 0
+    """How many had yet to answer it, when they were last counted."""
     idle_rolls: int = 0
     """Those in a row that were called since the ring had only `stepping` members."""
     stepping: int = 0

@@ -52,6 +52,7 @@ FORGIVES_AFTER_SECONDS = 3600.0
 GIVES_UP_AFTER_SECONDS = 1800.0
 """Of waiting for enough hosts, or for the store."""
 SIGNAL_SPREADS_SECONDS = 3.0
+ANSWERS_A_SECOND = 50
 _FAILED = 1
 _UNHEARD = Report(Claim(), 0)
 
@@ -61,6 +62,7 @@ class Sight(NamedTuple):
 
     reports: Mapping[str, Report]
     since_roll: float
+    """Since the roll was called, or the roster last counted answers to that."""
     since_epoch: float
     stepping: Callable[[], Set[str] | None]
     """The members of a ring that can go on. None while this agent does not know."""
@@ -68,11 +70,12 @@ class Sight(NamedTuple):
     """The seats that this generation's ring has blamed for its end, in lockstep."""
     skipped: Set[str] = frozenset()
     """The members that none of the ring's recent steps has counted."""
+    period: float = 0.0
 
 
 def patience(terms: Terms, roster: Roster) -> float:
-    """For the answers to a roll call, each of which is a write."""
-    return terms.lost_after + len(roster.present) / 50
+    """It spaces roll calls, since each answer is a write."""
+    return terms.lost_after + len(roster.present) / ANSWERS_A_SECOND
 
 
 def decide(roster: Roster, terms: Terms, sight: Sight) -> Roster:
@@ -92,11 +95,10 @@ class _Decision:
         is_answered = self._take_answers()
         if roster.epoch == epoch and self.present and self.present <= self.reports.keys():
             own = [self.reports[agent] for agent in self.present.difference(roster.waiting)]
-            is_its_own = any(report.claim == self.terms.claim for report in own)
             if own and self._is_abandoned(own):
                 roster.identity = "abandoned"  # These have run nothing, so its end is not theirs.
                 return self._next_launch()
-            if is_its_own:
+            if any(report.claim == self.terms.claim for report in own):
                 self._go_on(own, is_answered)
             elif not own or self._blocks_a_whole_launch():
                 return self._next_launch()
@@ -121,11 +123,13 @@ class _Decision:
     # ---- Who is there
 
     def _take_answers(self) -> bool:
-        """Returns whether all that are present have answered the last roll call."""
+        """Returns whether all that are present have answered. None is lost while answers come."""
         roster = self.roster
         answered = {agent for agent, report in self.reports.items() if report.roll == roster.roll}
-        limit = patience(self.terms, roster)
-        if self.sight.since_roll > limit and (silent := self.present - answered):
+        silent, limit = self.present - answered, self.terms.lost_after + self.sight.period
+        if silent and len(silent) != roster.awaited:
+            roster.awaited = len(silent)
+        elif silent and self.sight.since_roll > limit:
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
             roster.epoch += roster.phase in (CHANGING, PAUSING)  # The others' answers are old.
@@ -156,7 +160,7 @@ class _Decision:
             return roster.phase != RUNNING or bool(roster.spares)
         if any(self.reports[agent].first_roll == roster.roll for agent in roster.waiting):
             return True  # It is refused only by a launch that is shown to be alive.
-        if self.sight.since_roll < patience(self.terms, roster) / 2:
+        if self.sight.since_roll < (gap := patience(self.terms, roster) / 2):
             return False
         working = [at for at, seat in enumerate(roster.seats) if not self._has_ended(seat)]
         if roster.phase != RUNNING or not working:
@@ -168,7 +172,7 @@ class _Decision:
             return False
         # A worker may hang for days, and 256 hosts' answers would fill etcd in one.
         idle = roster.idle_rolls if len(members) == roster.stepping else 0
-        if self.sight.since_roll < patience(self.terms, roster) / 2 * 2 ** min(idle // 8, 6):
+        if self.sight.since_roll < gap * 2 ** min(idle // 8, 6):
             return False
         roster.idle_rolls, roster.stepping = idle + 1, len(members)
         return True
@@ -206,9 +210,7 @@ class _Decision:
         return report if is_current else _UNHEARD._replace(leaves=report.leaves)
 
     def _is_silent(self, seat: Seat) -> bool:
-        return (
-            bool(seat.agent) and seat.agent not in self.present and not self._report(seat).is_done
-        )
+        return bool(seat.agent) and not (seat.agent in self.present or self._report(seat).is_done)
 
     def _has_ended(self, seat: Seat) -> bool:
         return seat.agent not in self.present or self._report(seat).is_done
@@ -310,8 +312,7 @@ class _Decision:
         # Without restarts, spares are held back until the script comes to its next job.
         vacant = min(roster.size, self.most) - len(seats)
         is_fillable = not self.terms.restarts and 0 < vacant <= len(self._spares())
-        is_short = vacant > 0 and not is_fillable
-        is_short |= any(map(self._is_silent, seats))
+        is_short = (vacant > 0 and not is_fillable) or any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
         is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
         # Past a `Job` nobody needs the others, which may be exporting.
@@ -378,10 +379,8 @@ class _Decision:
                 spares.remove(spare := min(spares, key=lambda it: host_of(it) != seat.last_host))
                 count = max(seat.restart_count, roster.restart_count) + 1
                 seat = seat._replace(agent=spare, ticket=roster.serial + 1, restart_count=count)
-                place = (
-                    f"takes the place of {seat.last_host}" if seat.last_host else "joins the job"
-                )
-                roster.tell(f"{host_of(spare)} {place}")
+                place = seat.last_host and f"takes the place of {seat.last_host}"
+                roster.tell(f"{host_of(spare)} {place or 'joins the job'}")
             seats[at] = seat
         self._relieve(seats, len({*spares} - {*roster.benched}))
         self._shrink(seats)

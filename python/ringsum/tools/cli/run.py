@@ -95,9 +95,7 @@ def run(
     wait: Annotated[
         float, _fleet("Seconds without an arrival, before it starts with too few.", min=0)
     ] = 60.0,
-    lost_after: Annotated[
-        float, _fleet("Seconds that an agent may be silent, and 1 more for each 50 hosts.", min=2)
-    ] = 10.0,
+    lost_after: Annotated[float, _fleet("Seconds that an agent may be silent.", min=2)] = 10.0,
     host: Annotated[
         str | None,
         _fleet(

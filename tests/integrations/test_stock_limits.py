@@ -1,9 +1,12 @@
-"""Nine hazards that stock DDP and the frameworks have by themselves, shown without ringsum.
+"""Hazards that stock DDP and the frameworks have by themselves, shown without ringsum.
 
 ringsum's guarantees cover its sums, declared state, `Job`'s batches and confirmed saves. These lie
 outside them. docs/frameworks.md says which of them an integration refuses.
 """
 
+from importlib.metadata import version
+
+import pytest
 from framework_trials import HERE, needs_a_place_in_lightning, run
 from sweeping import batches, swept
 
@@ -37,6 +40,11 @@ def test_under_ddp_a_restart_that_does_not_resume_saves_over_a_later_step(tmp_pa
 
 def test_under_ddp_a_restart_loses_state_that_was_not_saved(tmp_path):
     check("a_restart_loses_state_that_was_not_saved", tmp_path, restarts=1)
+
+
+@pytest.mark.skipif(version("transformers").startswith("4."), reason="it has another plan")
+def test_stock_qwen3_under_its_tp_plan_miscounts_the_first_of_two_micro_batches(tmp_path):
+    check("qwen3s_tp_plan_counts_an_earlier_micro_batch_once_for_each_process", tmp_path)
 
 
 def test_stock_trainer_repeats_and_misses_samples_when_it_resumes_on_fewer_workers(tmp_path):

@@ -66,6 +66,31 @@ def a_restart_loses_state_that_was_not_saved():
     assert optimizer.param_groups[0]["lr"] == 1.0, "an unbroken run has 0.5 after four steps"
 
 
+def qwen3s_tp_plan_counts_an_earlier_micro_batch_once_for_each_process():
+    import transformers
+    from transformers.distributed import DistributedConfig
+
+    dist.init_process_group("gloo")
+    torch.manual_seed(0)
+    sizes = {"vocab_size": 32, "hidden_size": 16, "intermediate_size": 16, "head_dim": 4}
+    heads = {"num_attention_heads": 4, "num_key_value_heads": 2, "num_hidden_layers": 1}
+    whole = transformers.Qwen3ForCausalLM(transformers.Qwen3Config(**sizes, **heads))
+    whole.save_pretrained("model")
+    dist.barrier()
+    cut = whole.from_pretrained("model", distributed_config=DistributedConfig(tp_plan="auto"))
+    first, second = torch.randint(32, (2, 3, 8))
+
+    def gradient(model, *batches):
+        model.zero_grad()
+        for tokens in batches:
+            model(tokens, labels=tokens).loss.backward()
+        return model.model.layers[0].self_attn.q_norm.weight.grad
+
+    assert gradient(cut, first).allclose(gradient(whole, first), 1e-4)
+    assert not gradient(cut, first, second).allclose(gradient(whole, first, second), 0.1)
+    assert gradient(cut, first, second).allclose(gradient(whole, first, first, second), 1e-4)
+
+
 class Listing:
     """Its `set_epoch` lists the epoch's batches."""
 

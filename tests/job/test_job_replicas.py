@@ -32,6 +32,21 @@ def test_replicas_train_and_score_as_one_process_does(replicas, layout, count, p
     assert {name for each in history(crew) for name in each["members"]} == {*crew.processes}
 
 
+def test_a_model_of_which_one_layer_is_sharded_trains_as_one_process_does(replicas):
+    class ShardsOneLayer(OnReplicas):
+        def shard(self, model):
+            if not self.is_replay:
+                fully_shard(model[0])
+
+        def update(self):
+            """PyTorch cannot clip sharded and whole tensors together."""
+            self.optimizer.step()
+
+    crew = replicas(ShardsOneLayer, "sharded", 2).ends()
+    check_each_item_once(crew, ShardsOneLayer.epochs)
+    check_against_plain_pytorch(crew)
+
+
 def test_whole_replicas_sum_on_their_devices_by_nccls_rules(replicas):
     crew = replicas(Spoilt, "whole", 2, RINGSUM_SIMULATED_DEVICE="1e12").ends()
     bad = {item + at for item in Spoilt.BAD.values() for at in range(4)}

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from importlib import metadata
 from pathlib import Path
 
+import psutil
 import pytest
 from ringsum import _core
 from ringsum.lab import Fleet, LabError, StoreKind, Topology
@@ -149,21 +150,22 @@ def test_the_command_tells_its_version():
     assert printed == f"ringsum {metadata.version('ringsum')}+{_core.RELEASE.split('+')[1]}\n"
 
 
-@pytest.mark.parametrize("store", StoreKind)
-def test_workers_need_no_settings_and_two_launches_give_the_same_bits(store):
+def test_workers_need_no_settings_and_launches_give_the_same_bits_on_any_store():
     program = """
 import hashlib, numpy, ringsum
 with ringsum.join({"x": (5000,)}) as ring:
     step = ring.allreduce({"x": numpy.arange(5000, dtype=numpy.float32)})
     print(len(step.members), hashlib.sha256(step.sums["x"]).hexdigest())
 """
-    answers = []
-    for _ in range(2):
+    script = f"exec {sys.executable} -c '{program}'"
+    printed = "".join(run(script, "-n", "3").stdout for _ in range(2))
+    answers = [line.split()[1:] for line in printed.splitlines()]
+    for store in StoreKind:
         command, hear = [sys.executable, "-c", program], lambda _, x, __: answers.append(x.split())
         with Fleet(command, 3, store=store, output=hear) as fleet:
             fleet.start()
             assert fleet.wait() == 0
-    assert answers == [["3", answers[0][1]]] * 6
+    assert answers == [["3", answers[0][1]]] * 12
 
 
 def test_an_etcd_member_that_dies_at_the_start_is_named_with_its_own_last_words(
@@ -196,6 +198,14 @@ def test_a_killed_coordinator_comes_back_at_its_address():
         assert not fleet.store.answers()
         fleet.store.start()
         assert fleet.store.answers()
+
+
+def test_a_fleet_removes_the_seal_of_its_coordinator():
+    with Fleet(["true"], 1, has_disk=True) as fleet:
+        fleet.store.start()
+        files = psutil.Process(fleet.store.members["coordinator"].pid).open_files()
+    seals = [file.path for file in files if "-seal-" in file.path]
+    assert seals and not any(map(os.path.exists, seals))
 
 
 def test_a_coordinator_without_a_secret_refuses_to_listen_beyond_loopback(monkeypatch):

@@ -99,6 +99,15 @@ def test_a_signal_to_every_process_ends_the_job_and_leaves_nothing(tmp_path):
     assert not Path((tmp_path / "state").read_text().strip()).parent.exists()
 
 
+def test_a_launchers_store_has_no_seal_to_leave_behind(tmp_path):
+    with launch(tmp_path, "touch started; exec sleep 600", "-n1") as launcher:
+        wait_for(tmp_path / "started", launcher)
+        processes = [own := psutil.Process(launcher.pid), *own.children()]
+        assert not [
+            file for each in processes for file in each.open_files() if "-seal-" in file.path
+        ]
+
+
 def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
     def ignore() -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)

@@ -177,6 +177,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [a look at a batch failed every restart](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a look at a batch makes a resume from an epoch's last step fail, or train that epoch again | wrong | new | **fixed**: Refused in the first run, with the edit. `test_accelerate_refuses_a_loop_that_it_could_not_resume_in_the_first_run` |
 | [a copy into a swapped in average](bugs/a-copy-into-a-swapped-in-average.md) | A worker that takes a copy while its average is swapped in mixes it with the weights | wrong | new | **fixed**: Refused, on the donor and on the taker. `test_an_average_that_is_left_swapped_in_is_refused` |
 | [eval on start stops a resume early](bugs/eval-on-start-stops-a-resume-early.md) | With `eval_on_start`, Trainer's resume makes one more evaluation, which counts towards an early stop | wrong | new | **stock**: Same evaluations as DDP. `test_stock_trainers_eval_on_start_stops_a_resume_early` |
+| [qwen3 under its tp plan](bugs/qwen3s-plan-miscounts-micro-batches.md) | Under Hugging Face's `tp_plan`, Qwen3's norms count a step's earlier micro-batches once for each process, in silence | wrong | new | **stock**: A plain loop gives the same bits. `test_stock_qwen3_under_its_tp_plan_miscounts_the_first_of_two_micro_batches` |
 | [a resume trains on the line of a look](bugs/a-look-at-a-batch-failed-every-restart.md) | Under Accelerate, a resume from an epoch's last step repeats that epoch, with a warning, if it trains on a line that had only looked | wrong | caused by a fix | **fixed**: Refused in the first run, with the edit. `test_accelerate_refuses_a_loop_that_it_could_not_resume_in_the_first_run` |
 | [a kept parameter comes back as a tensor](bugs/a-kept-parameter-comes-back-as-a-tensor.md) | A parameter that is appended to a list in a `Job`'s state is described differently after a copy | wrong | new | **fixed**: Refused. `test_a_list_that_gains_the_models_own_tensors_is_refused` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **fixed**: `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too`, `test_ranks_that_stop_together_save_their_last_whole_update` |

@@ -31,6 +31,7 @@ _LOWER_MAC = "02:00:00:00:00:01"
 _UPPER_MAC = "02:00:00:00:00:02"
 
 _Item = TypeVar("_Item")
+_Shaper = Callable[[str, float], str]
 
 
 @dataclass(frozen=True)
@@ -55,8 +56,8 @@ class Network:
         """By the name of each worker or member of the store. Workers may share one."""
         self._switches: dict[str, Namespace] = {}
         self._racks_with_cuts: set[str] = set()
-        self._changed_links: set[Host] = set()
-        self._changed_uplinks: set[str] = set()
+        self._usual_shapers: dict[tuple[Namespace, str], str] = {}
+        """The line that restores each device whose rate has been changed."""
         self._namespaces = ExitStack()
         try:
             self.spine = self._new_namespace()
@@ -112,24 +113,23 @@ class Network:
 
     def set_rate(self, name: str, rate: float) -> None:
         """Changes a host's link to `rate` bits a second, both ways, until `heal`."""
-        self._changed_links.add(self.hosts[name])
-        self._reshape(self.hosts[name], rate)
+        rates = rate, self._link_rate((host := self.hosts[name]).rack)
+        self._reshape(host.namespace, HOST_DEVICE, shaping.host_shaper, *rates)
+        self._reshape(self._switches[host.rack], host.port, shaping.port_shaper, *rates)
 
     def set_uplink_rate(self, rack: str, rate: float) -> None:
         """Changes a rack's uplink to `rate` bits a second, both ways, until `heal`."""
-        self._changed_uplinks.add(rack)
-        self._reshape_uplink(rack, rate)
+        port = f"p{list(self._switches).index(rack)}"
+        for switch, device in (self.spine, port), (self._switches[rack], _UPLINK):
+            self._reshape(switch, device, shaping.port_shaper, rate, self._uplink_rate(rack))
 
     def heal(self) -> None:
         """Ends every cut and restores every rate."""
         self._filter(self._racks_with_cuts, ["delete table ip lab"])
         self._racks_with_cuts.clear()
-        while self._changed_links:
-            host = self._changed_links.pop()
-            self._reshape(host, self._link_rate(host.rack))
-        while self._changed_uplinks:
-            rack = self._changed_uplinks.pop()
-            self._reshape_uplink(rack, self._uplink_rate(rack))
+        while self._usual_shapers:
+            (namespace, _), line = self._usual_shapers.popitem()
+            namespace.run(self._tc, [line])
 
     def close(self) -> None:
         self._namespaces.close()
@@ -200,20 +200,12 @@ class Network:
         if shapers:
             namespace.run(self._tc, shapers)
 
-    def _reshape(self, host: Host, rate: float | None) -> None:
-        switch = self._switches[host.rack]
-        if rate is None:
-            host.namespace.run(self._tc, [shaping.no_shaper(HOST_DEVICE)])
-            switch.run(self._tc, [shaping.no_shaper(host.port)])
-        else:
-            host.namespace.run(self._tc, [shaping.host_shaper(HOST_DEVICE, rate)])
-            switch.run(self._tc, [shaping.port_shaper(host.port, rate)])
-
-    def _reshape_uplink(self, rack: str, rate: float | None) -> None:
-        port = f"p{list(self._switches).index(rack)}"
-        for switch, device in [(self.spine, port), (self._switches[rack], _UPLINK)]:
-            line = shaping.no_shaper(device) if rate is None else shaping.port_shaper(device, rate)
-            switch.run(self._tc, [line])
+    def _reshape(
+        self, place: Namespace, device: str, shaper: _Shaper, rate: float, usual: float | None
+    ) -> None:
+        line = shaper(device, usual) if usual else shaping.no_shaper(device)
+        self._usual_shapers[place, device] = line
+        place.run(self._tc, [shaper(device, rate)])
 
     def _filter(self, racks: Iterable[str], script: list[str]) -> None:
         def apply(rack: str) -> None:

@@ -28,7 +28,8 @@ class Meeting:
 class Summer(ABC):
     """Importing and allocating happen in the constructor, before anything is measured."""
 
-    schedule: str | None = None
+    ring: ringsum.Ring | None = None
+    """Once it has joined, if ringsum sums."""
 
     def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         self.job = job
@@ -55,37 +56,38 @@ class Summer(ABC):
 
     def bytes_sent(self) -> int:
         """Since joining. Zero where it cannot be known."""
-        return 0
+        return self.ring.bytes_sent if self.ring else 0
 
     def residuals(self) -> Tensors | None:
-        return None
+        return self.ring.residuals() if self.ring else None
 
     def timeline(self) -> AbstractContextManager[list[Event]]:
         """As `Ring.timeline`. Empty where the job is not traced, or the insides cannot be seen."""
-        return nullcontext([])
+        return self.ring.timeline() if self.ring and self.job.traced else nullcontext([])
 
 
 class Ringsum(Summer):
+    ring: ringsum.Ring
+
     def join(self, meeting: Meeting) -> None:
-        self._ring = ringsum.join(
+        self.ring = ringsum.join(
             {name: tensor.shape for name, tensor in self.gradients.tensors.items()},
             job=meeting.name,
             **self.job.ring_settings,
         )
-        self.schedule = self._ring.schedule
         for step in range(1, self.job.warmup + self.job.steps) if self.job.flush else ():
-            self._ring.request_flush(step)
+            self.ring.request_flush(step)
 
     def step(self) -> Tensors:
         if self.job.backward:
             return self._stream()
         if self.job.forward:
             time.sleep(self.job.forward)
-        return self._ring.allreduce(self.gradients.tensors).sums
+        return self.ring.allreduce(self.gradients.tensors).sums
 
     def _stream(self) -> Tensors:
         """Hands in tensors last to first, each after its share of the backward pass."""
-        pending = self._ring.begin()
+        pending = self.ring.begin()
         last = self.job.backward / self.job.micro_batches
         due = time.monotonic() + self.job.forward + self.job.backward - last
         for name, tensor in reversed(self.gradients.tensors.items()):
@@ -98,16 +100,7 @@ class Ringsum(Summer):
         return pending.finish().sums
 
     def close(self) -> None:
-        self._ring.close()
-
-    def bytes_sent(self) -> int:
-        return self._ring.bytes_sent
-
-    def residuals(self) -> Tensors:
-        return self._ring.residuals()
-
-    def timeline(self) -> AbstractContextManager[list[Event]]:
-        return self._ring.timeline() if self.job.traced else super().timeline()
+        self.ring.close()
 
 
 class Gloo(Summer):

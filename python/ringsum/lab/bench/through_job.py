@@ -46,7 +46,7 @@ class ThroughJob(Torch):
         self._wait()
         exchange = self._trainer._running and self._trainer._running[2]._exchange
         assert exchange
-        self._ring, self.schedule = exchange.ring, exchange.ring.schedule
+        self.ring = exchange.ring
 
     def step(self) -> Tensors:
         self._orders.put(True)
@@ -54,7 +54,7 @@ class ThroughJob(Torch):
         return {}
 
     def close(self) -> None:
-        self._ring.close()
+        self.ring.close()
         self._orders.put(False)
         self._thread.join()
         shutil.rmtree(self._folder, ignore_errors=True)

@@ -7,7 +7,6 @@ accelerator would. All else that holds autograd's thread, such as our hooks, is 
 import os
 import socket
 import time
-from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
@@ -17,7 +16,6 @@ from torch import Tensor, nn
 
 import ringsum.torch
 from ringsum import _core
-from ringsum.core.timeline import Event
 from ringsum.lab.bench.backends import Meeting, Summer, sleep_until
 from ringsum.lab.bench.gradients import Floats, Gradients, Sampler, Tensors
 from ringsum.lab.bench.job import SIMULATED_BUS_BYTES_PER_S, BenchJob, Device
@@ -121,25 +119,21 @@ class TorchAlone(Summer):
 
 
 class Torch(TorchAlone):
+    ring: ringsum.Ring
+
     def join(self, meeting: Meeting) -> None:
         self._model = self._wrapper = ringsum.torch.DataParallel(
             self._module, self._optimizer, job=meeting.name, **self.job.ring_settings
         )
-        self._ring, self.schedule = self._wrapper.ring, self._wrapper.ring.schedule
+        self.ring = self._wrapper.ring
 
     def close(self) -> None:
         self._wrapper.close()
 
-    def bytes_sent(self) -> int:
-        return self._ring.bytes_sent
-
     def residuals(self) -> Tensors:
-        residuals = self._ring.residuals()
+        residuals = self.ring.residuals()
         of_weights = [residuals[name] for name in sorted(residuals) if not name.endswith(")")]
         return dict(zip(self.gradients.tensors, of_weights, strict=True))
-
-    def timeline(self) -> AbstractContextManager[list[Event]]:
-        return self._ring.timeline() if self.job.traced else super().timeline()
 
 
 def _owned(shape: tuple[int, ...], dtype: torch.dtype) -> NDArray[Any]:

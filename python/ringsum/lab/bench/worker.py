@@ -41,7 +41,8 @@ def serve(conductor: "Connection[Any, Any]", rank: int) -> None:
     message, began = conductor.recv(), time.monotonic()
     first, following = (message["addresses"][at % job.workers] for at in (0, rank + 1))
     summer.join(Meeting(message["name"], first, following))
-    conductor.send({"seconds": time.monotonic() - began, "schedule": summer.schedule})
+    schedule = summer.ring and summer.ring.schedule
+    conductor.send({"seconds": time.monotonic() - began, "schedule": schedule})
 
     timeline = []
     for steps_left in reversed(range(job.warmup + job.steps)):

@@ -79,13 +79,16 @@ async fn a_member_that_slept_through_the_restore_does_not_vouch_for_it() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
     back_up_old_value(&etcd, &store).await;
-    etcd.signal(2, Signal::STOP);
-    etcd.wait_for(&[0, 1]);
-    write(&open_plain(&etcd.url_of(&[0, 1])), "new").await;
+    // A follower would find the next write in its socket. A new leader first awaits an answer.
+    let sleeper = etcd.leader();
+    let [a, b] = [1, 2].map(|next| (sleeper + next) % 3);
+    etcd.signal(sleeper, Signal::STOP);
+    etcd.wait_for(&[a, b]);
+    write(&open_plain(&etcd.url_of(&[a, b])), "new").await;
 
-    etcd.restart_from("backup", &[0, 1]);
-    etcd.signal(2, Signal::CONT);
-    assert_eq!(shown(&open_plain(&etcd.url_of(&[0, 1, 0, 2]))).await, "old?");
+    etcd.restart_from("backup", &[a, b]);
+    etcd.signal(sleeper, Signal::CONT);
+    assert_eq!(shown(&open_plain(&etcd.url_of(&[a, b, a, sleeper]))).await, "old?");
 }
 
 #[tokio::test]

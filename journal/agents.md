@@ -40,7 +40,7 @@ The first figure is from before arrivals called the roll, and the second from af
 | a worker dies, until the next generation | 3.8, 4.0 s | 9.2, 4.3 s |
 | 100 hosts die, until the next generation | 34.2, 33.7 s | 33.9, 34.1 s |
 
-The 34 s are the wait for a roll call's answers: 10 s, and 1 s for each 50 agents. All had answered within 4 s here. The slack is for a store with a slow disk.
+The 34 s were the wait for a roll call's answers: 10 s, and 1 s for each 50 agents. All had answered within 4 s here, and [that slack is gone](when-a-roll-call-ends.md).
 A script that never forms a ring under the job's name has the roll called all the time, which is up to 100 writes a second at this size.
 
 On one machine, with 16 workers on 4 cores, the next step came 1.3 s after a kill and 2.7 s after a frozen worker's patience, besides the script's own start.

@@ -3,7 +3,7 @@
 A reader that wrote none of these changes went through every edit to an existing test, checker rule and plant since ee6adfe1, up to the commit that adds this file. The judgements are model-labelled.
 They come from reading, unless a run is named.
 
-**Three checks had lost coverage, and have it back. One check of the simulator is laxer than its reason asks.** None is known to hide a wrong result.
+**Three checks had lost coverage, and have it back. One excuse in the simulator was wider than its reason, and is narrowed.** None is known to hide a wrong result.
 
 ## Restored
 
@@ -17,7 +17,7 @@ They come from reading, unless a run is named.
 
 | check | what it no longer demands | verdict |
 |---|---|---|
-| The simulator's bound on healing (3f41a7aa) | That every member counts within 20 s, if the scenario has a straggler under `auto`. It adds three steps for each member, which can be 120 s. | **The reason holds, and the excuse is too wide.** The guide does let a slow worker wait for its turn. But the time is given whoever has not counted, so a healthy member could starve unseen in those scenarios. Those without a straggler keep the old bound. |
+| The simulator's bound on healing (3f41a7aa) | That every member counts within 20 s, if the scenario has a straggler under `auto`. It adds three steps for each member, which can be 120 s. | The reason holds, since the guide lets a slow worker wait for its turn. But the time was given whoever had not counted, so a healthy member could have starved unseen. **Narrowed** in 39c2ab1f to the straggler alone. |
 | The simulator's `note_let_go` | That a leaver has its flush within two sums, counted across a view that lets it go. | Stands. A leaver may now come back, and its second stay is held to the same two sums. The plants "asks for no flush" and "a request is forgotten" are still caught, as a run showed. The reset also covers a flush that the leaver had asked for earlier, which no guide promises to one that has left. |
 | A fleet's benchmark | That its worker exits with 0 after its last report. Its books are now added by ringsum's exact collectives, and not over a channel of their own. | Stands. A worker that dies before any report is still named. The books check the compressed sums, which take another path. |
 
@@ -40,3 +40,12 @@ They come from reading, unless a run is named.
 | The simulator's ledger lets a flush leave an owed sum owed. | The guide and the runtime already did. The checker now pins what each worker holds after every sum. |
 | Plants whose text or script changed | Each removes the same rule. No schedule now has a member that is skipped on its way to a rollback, so that plant is caught through one that gives its gradient up. |
 | `--version`, `card_of`, `Crew.start`, a stand-in's fields | They follow names in the code. |
+
+## Changed by this reader
+
+These two need another's check.
+
+| test | why |
+|---|---|
+| `a_member_that_slept_through_the_restore_does_not_vouch_for_it` | It once got "new?" for "old?". A follower that is stopped finds the later write in its socket as it wakes, and may then be elected. Reading twice, 6 s apart, showed "new?" in 2 runs of 5 with a follower asleep, and in none of 5 with the leader. Every answer was rightly doubted. The leader now sleeps, and the assertion is the same. With one witness planted for a majority, the test fails 5 times of 5, where it had failed once of 5. |
+| The same bits from `ringsum run` | Its two cases became one, which compares them too. |

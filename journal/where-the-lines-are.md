@@ -91,3 +91,6 @@ More lines cost a documented behaviour. These sizes are estimates from reading.
 | The labels that tell which kept saves a later run has outgrown | 110 | Each restart keeps a file until `RINGSUM_KEEP_REPLACED` is set. |
 | A `Loader` whose script counts its own epochs | 250 | Such a script must use `loader.epochs()`. |
 | The roll call for agents of earlier releases | 55 | A launch may start beside an old one that still runs. |
+
+A third reader then went through about 12,000 lines of `launch/`, `lab/`, `integrations/`, `core/`, `torch/`, `job/` and `checkpoints/`, for 400 more. **It found 20:** the lab's network kept two records of changed rates, and two of the benchmark's backends repeated the calls on their ring.
+A common base for `save` and `flush` in the wrapper and the hook would save about 10, and passing `locals()` from `ringsum bench` to its job about 15. Neither would be easier to read.

@@ -126,7 +126,7 @@ The hard cases that it found:
 |---|---|
 | **A warning is mostly spent before the hand-over begins.** | From SIGTERM to stepping out took three to five steps. Of over 340 warned workers, one ended its hand-over within its 30 s. The others' residuals were written off, in whole or part, and aloud. |
 | **A save needs four to six steps,** though its bytes take 0.03 s. | Each stage waits for a round's notes. When all were warned, the save under way had to end first. The pause's plain save was confirmed after 18 s, and its exact one was not within the 30 s. |
-| **Agents leave spares idle.** | With a preemption every 10 s, nearly every roll call waits its whole 30 s for some dead host. The warned third was out of the ring at 142 s and killed at 152 s. Their replacements were up at 167 s, and had seats at 231 s. The agents had not been given `--grace`, so they did not know of the 30 s. |
+| **Agents leave spares idle.** | With a preemption every 10 s, nearly every roll call waits its whole 30 s for some dead host. The warned third was out of the ring at 142 s and killed at 152 s. Their replacements were up at 167 s, and had seats at 231 s. The agents had not been given `--grace`, so they did not know of the 30 s. [A call now ends sooner](when-a-roll-call-ends.md). |
 | **A healthy worker was evicted** when 330 left at once. | That step took 13 s. Its machine received 193 MB in it, three times the usual one and 8 s of its link. Half of its rack had left, and a rack that keeps as many as it loses inherits all from them, besides its share of other racks'. The likely cause is that heartbeats queued behind that. |
 | A third goes silent. | One view change removed all 290 after 8 s, and that step took 16 s. 117 of them were blamed on a broken path, and not on silence. 55 joiners lost a part of their copy, and began again. |
 | Idle connections are not silent. | Each sends four heartbeats a second. With their acknowledgements, those were about half of one machine's 2,300 packets a second, which is what the tunnels' time went to. |

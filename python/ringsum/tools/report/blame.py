@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ringsum.core.names import some_of
 from ringsum.tools.report.reading import NOBODY, Column, Event, Run, Worker
 
 FROZEN = "its process stood still"
@@ -65,19 +66,21 @@ def of_faults(run: Run, is_slow_sum: Column, culprits: Culprits) -> Column:
 
 def of_absences(run: Run, culprits: Culprits) -> Column:
     """For each round, those that have gone and whose places are still empty."""
-    rows, numbers, away = [0], [NOBODY], dict[str, int]()
+    rows, numbers, away, reasons = [0], [NOBODY], dict[str, int](), dict[int, str]()
     for event in sorted(run.events, key=lambda event: (event.round, event.what == "joined")):
         named = {culprits.workers[each].name: each for each in event.who}
         if event.what in ("left", "left-slow"):
-            away |= dict.fromkeys(named, NOBODY) if event.why == DRAINED else named
+            away, reasons = away | named, reasons | dict.fromkeys(event.who, event.why)
         elif event.what == "joined":
             spares = len(named.keys() - away.keys())
             away = dict([each for each in away.items() if each[0] not in named][spares:])
         else:
             continue
         rows.append(row_of(run, event))
-        blamed = [each for each in away.values() if each != NOBODY]
-        numbers.append(culprits.number(blamed, "it was out of the ring"))
+        blamed = [each for each in away.values() if reasons[each] != DRAINED]
+        hosts = some_of({culprits.workers[each].host for each in away.values()})
+        why = f"{hosts} had left" if away and not blamed else "it was out of the ring"
+        numbers.append(culprits.number(blamed, why))
     return np.repeat(np.array(numbers, np.int32), np.diff([*rows, len(run.rounds["round"])]))
 
 

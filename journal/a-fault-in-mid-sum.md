@@ -1,7 +1,7 @@
 # A fault in mid-sum
 
 **The problem.** A death ends the attempt, and the new ring sends the whole sum again. With a kill every 5 s among 256, goodput fell from 89% to 80%.
-Could the ring keep the work that did not depend on the dead worker? This is an argument from the routes, and nothing here was built.
+Could the ring keep the work that did not depend on the dead worker? We traced where a kill's time goes, shortened two parts of it, and kept the repeat.
 
 ## What depends on it
 
@@ -23,21 +23,35 @@ Call the dead worker D, and one result's bytes R. A healthy sum has each link ca
 
 Only the fourth saves time. It needs every message of the attempt kept until the commit, routes that outlive a view, and a second kind of attempt with trees of its own. Its bits would depend on when the death came, so no replay of a run from its members would match.
 
-## What it could gain
+Two more were argued, and not built:
 
-A step has 0.5 s forward, 1 s backward and a tail of 0.17 s. A repeat takes W at the wire's speed, after a view change of V. A death at time t costs `max(0, t + V + W − 1.67)`, so deaths early in a step are free.
+- **Undo D's messages through the residuals** of those that received them. It conserves, but the bits again depend on when the death came.
+- **Keep the leaves' messages,** with picks that outlive a view. A repeat would take 0.6 of its time, which is worth about 1.4 points. The plan, the engine and the backend would all have to keep an attempt across views.
 
-| | W | V | mean loss a kill | points of goodput, at a kill every 5 s |
-|---|--:|--:|--:|--:|
-| today, with the view change as measured on links of 10 Mbit/s | 0.6 | 0.45 | 0.33 s | 5.9 |
-| with the view change of 256 on loopback | 0.6 | 0.16 | 0.17 s | 3.1 |
-| with corrections | 0.33 | 0.45 | 0.18 s | 3.3 |
-| both | 0.33 | 0.16 | 0.07 s | 1.3 |
+## Where a kill's time goes
 
-The workers that are away, for about 20 s each, cost 1.4 points more. So the goal of 4 points lies just beyond a plain repeat, even with a quick view change.
-The scaled lab makes V look long: its gradient is a thousandth of the real one, but its reports, views and handshakes are not, and they cross the same slow links.
+These are from `python -m benchmarks.churn kills`, with traces added: 256 workers on one quiet machine, 1.2 million values, 35 s. Each figure is from one run, before the changes below.
+Goodput fell from 85.5% to 77.4%. That is 8 points, so half of the 16 that a busier machine had shown were its own.
+
+| part | time | points |
+|---|---|--:|
+| A rack of 15 gave the last two chunks to one member | 0.08 s in **every** step with a worker away | 3.8 |
+| The dead are away | about 22 s each | 1.5 |
+| A late kill: all have stopped | after 0.08 to 0.12 s | |
+| the next view is entered (V) | after 0.15 to 0.2 s | |
+| the sum is repeated (W), at about the speed of the busiest port | 0.65 s | the rest, with V |
+
+The first row is mostly an effect of this benchmark's 32 chunks. A model with hundreds would hardly show it.
+
+## The floor
+
+A step has 0.5 s forward, 1 s backward and a tail of 0.17 s. A death at time t costs `max(0, t + V + W − 1.67)`, so deaths early in a step are free.
+With V = 0.05 s and W = 0.6 s that is 2.1 points, and 3.6 with the absences. **So 4 points need V + W under 0.72 s,** which leaves a plain repeat almost no room.
 
 ## What was done
 
-The repeat stays. The other half of a kill's cost was the return, which no longer stalls the ring: see [workers that come and go](workers-that-come-and-go.md).
-The next thing to shorten is V, and then to measure it on links that are not scaled down.
+- **A rack that lacks a member spreads its last chunks** over different members (`plan/picks.rs`).
+- **Reports are passed on in stages, without a wait for each,** and a ring does not wait for reports to settle when a member is known to be gone. In the simulator a view change of 256 fell from 85 to 9 ms. On one machine, CPU sets most of it.
+- That exposed a race: a member that closed just after the view was written was taken for dead. It now keeps its place as one that closed.
+
+Watch groups that outlive a view cut the dials of a view from 300–800 to about 60. They saved no time, and were not kept.

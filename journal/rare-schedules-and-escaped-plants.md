@@ -22,6 +22,14 @@ Later changes had closed the way that each script took. We put each plant behind
 | no room for a snapshot | Witnesses now turn the lone snapshot down, so the joiner is no later. | The script asks that its first copy be its only one. | 188 |
 | a relay has given a snapshot up | Witnesses show each joiner that the slices are lost. | The holders die only once all joiners are in line. | 8 |
 
+A quicker view change then let three more escape, which only a few random seeds had caught. Any change of timing can do that to a plant with no script.
+
+| plant | now | seeds that catch it |
+|---|---|--:|
+| a member that cannot hear of the last commit | A script crashes two of four as a round ends. | 3 of 200 |
+| a tie ends a healthy worker | A script stops the ring twice, before all have a result. | 20 of 200 |
+| replayed on another state of the codec | It is hunted in the fleet family, and still has no script. | 2 of 1,426 |
+
 ## The owed sum
 
 The simulator's backend shared an owed sum out in a flush, where the runtime keeps it. It now keeps it too, and adds a second owed round to it. Jobs with owed rounds also draw plain flushes.

@@ -34,4 +34,4 @@ The limit was 4.4 round trips, but after a loss TCP's own timer stood at 5 to 7 
 | cap TCP's timer | not tried | Below the round trip it resends needlessly, and it also shortens a connection's life in a partition. |
 | **the limit grows with the square of the round trip** | none by silence, of 24 | Behind such a link, a dead machine is found later: after 13 s at 1.5 s, from 6.6. The most is still 33 s. |
 
-One of those 24 failed in another way. A member of the slow rack measured its own link at 7 of 25 Mbit/s, and was evicted as slow. That is K48, and stays open.
+One of those 24 failed in another way. A member of the slow rack measured its own link at 7 of 25 Mbit/s, and was evicted as slow. That is K48: see [one probe at half](one-probe-at-half-convicts-a-healthy-link.md).

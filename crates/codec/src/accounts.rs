@@ -12,7 +12,7 @@ use crate::layout::Run;
 use crate::memory::{Row, read_bytes, read_row, stream_bytes, stream_row};
 use crate::simd::{Kernel, Vector, inlined, unrolled};
 use crate::strided::Strided;
-use crate::tiling::{ACROSS, Window};
+use crate::tiling::{ACROSS, SIDE, Window};
 
 /// The bits of a float16's fraction that `recent` lacks.
 const DROPPED_BITS: u32 = 7;
@@ -251,13 +251,25 @@ impl<V: Vector> Totals<V> {
     /// The rows must lie in the run's `residual` too.
     #[inline(always)]
     pub fn finish(self, run: &Run, window: Window, residual: &[u8]) -> Reading {
-        let number = 2 * run.place_of(&window);
         let row = inlined!(move |row| read_row(Float32, residual, window.row(row)));
         Reading {
-            checksum: self.residual.finish(number).wrapping_add(self.recent.finish(number + 1)),
+            checksum: checksum(self.residual, self.recent, run.place_of(&window)),
             residual_energy: self.squares.energy_of(window.height, row),
         }
     }
+}
+
+/// Of both accounts of the tile at this `place`.
+#[inline(always)]
+fn checksum<V: Vector>(residual: Checksum<V, ACROSS>, recent: Checksum<V, 1>, place: usize) -> u64 {
+    residual.finish(2 * place).wrapping_add(recent.finish(2 * place + 1))
+}
+
+/// The same, from the sums that a device has taken.
+#[inline(always)]
+pub fn checksum_from<V: Vector>(sums: &[Words; ACROSS + 1], place: usize) -> u64 {
+    let residual = read_row(Float32, sums.as_flattened(), 0..SIDE);
+    checksum(Checksum(residual), Checksum([V::from_words(&sums[ACROSS])]), place)
 }
 
 /// The checksum of one run's accounts.

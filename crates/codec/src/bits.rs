@@ -17,7 +17,7 @@ pub fn places(mut bits: u64) -> impl Iterator<Item = usize> {
 }
 
 /// Whatever lies past its end reads as zero, so a string of zeros takes no memory.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Bits {
     words: Vec<u64>,
     /// Where the next `push` or `take` is.

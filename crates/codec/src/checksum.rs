@@ -10,7 +10,7 @@ const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 const STIR: [u8; 16] = [5, 14, 8, 12, 15, 10, 11, 9, 13, 4, 3, 0, 1, 6, 7, 2];
 
 /// Of rows of `N` vectors. Zero for a tile of zeros.
-pub struct Checksum<V, const N: usize>([V; N]);
+pub struct Checksum<V, const N: usize>(pub [V; N]);
 
 impl<V: Vector, const N: usize> Checksum<V, N> {
     #[inline(always)]

@@ -1,7 +1,7 @@
 //! One member's codec: its entry points, and the state of the attempt under way.
 
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crate::decode::{self, Place};
 use crate::earlier_states::Earlier;
@@ -10,6 +10,7 @@ use crate::layout::{Layout, TensorSpec};
 use crate::measure::{Findings, Measure};
 use crate::memory::Sink;
 use crate::message::{Marks, Message, OWNER, Reader};
+use crate::offload::Device;
 use crate::random::Key;
 use crate::settings::Settings;
 use crate::simd::{Level, with_standard_floats};
@@ -26,6 +27,7 @@ pub struct Codec {
     settings: Settings,
     state: SharedState,
     level: Level,
+    device: Option<Arc<dyn Device>>,
     key: Key,
     /// What this attempt has absorbed. Unlike a measure, the marks are the same on every member.
     found: Vec<Mutex<(Measure, Marks)>>,
@@ -53,6 +55,7 @@ impl Codec {
         Self {
             state: SharedState::new(&tensors),
             level,
+            device: None,
             key: Key(seed),
             found: tensors.iter().map(|_| Mutex::default()).collect(),
             sketches: Mutex::default(),
@@ -68,6 +71,13 @@ impl Codec {
     /// Makes the sum of this exact scalar, if any, each step's weight.
     pub fn with_divisor(self, tensor: Option<usize>) -> Self {
         Self { divisor: tensor.map(|tensor| (tensor, OnceLock::new())), ..self }
+    }
+
+    /// Has a device do the arithmetic, with the same bits. That gains nothing yet, since all values
+    /// come from the host's memory, and so only checks of the kernel do it. See
+    /// `journal/codec-on-the-gpu.md`.
+    pub fn with_device(self, device: Arc<dyn Device>) -> Self {
+        Self { device: Some(device), ..self }
     }
 
     pub fn divisor_tensor(&self) -> Option<usize> {
@@ -143,8 +153,17 @@ impl Codec {
         let (level, delivers_all, step_key) =
             (self.level, self.delivers_all, self.key.child(job.step));
         let is_early = self.state.steps < settings.early_steps;
-        let encoder =
-            Encoder { level, layout, settings, step_key, is_early, fates, delivers_all, is_zero };
+        let encoder = Encoder {
+            level,
+            device: self.device.as_deref(),
+            layout,
+            settings,
+            step_key,
+            is_early,
+            fates,
+            delivers_all,
+            is_zero,
+        };
         with_standard_floats(|| encoder.encode(job))
     }
 
@@ -163,14 +182,20 @@ impl Codec {
         let reader =
             Reader::new(self.key.child(step), message, self.layout.result_len(blocks.clone()));
         with_standard_floats(|| {
-            decode::decode(self.level, (&self.layout, blocks), reader, |run, reader| {
-                if let Some((_, sum)) = self.divisor.as_ref().filter(|it| it.0 == run.tensor) {
-                    _ = sum
-                        .set(reader.plain.first_chunk().copied().map_or(0.0, f32::from_le_bytes));
-                }
-                let is_absent = reader.marks.is_absent && !self.delivers_all;
-                sinks(Place { tensor: run.tensor, values: run.values.clone(), is_absent })
-            })
+            decode::decode(
+                (self.level, self.device.as_deref()),
+                (&self.layout, blocks),
+                reader,
+                |run, reader| {
+                    if let Some((_, sum)) = self.divisor.as_ref().filter(|it| it.0 == run.tensor) {
+                        _ = sum.set(
+                            reader.plain.first_chunk().copied().map_or(0.0, f32::from_le_bytes),
+                        );
+                    }
+                    let is_absent = reader.marks.is_absent && !self.delivers_all;
+                    sinks(Place { tensor: run.tensor, values: run.values.clone(), is_absent })
+                },
+            )
         })
     }
 

@@ -12,6 +12,7 @@ use crate::mask::{Gathered, Mask};
 use crate::measure::{Findings, Measure};
 use crate::memory::{Ahead, Sink, read_row};
 use crate::message::Reader;
+use crate::offload::{Deliver, Device};
 use crate::simd::{self, Kernel, Level, Vector, inlined};
 use crate::sketch::Sketches;
 use crate::strided::Strided;
@@ -28,7 +29,7 @@ pub struct Place {
 
 /// `sinks` is told of each run once the `reader` has begun it, and says where its sums go.
 pub fn decode<'a>(
-    level: Level,
+    (level, device): (Level, Option<&dyn Device>),
     (layout, blocks): (&Layout, Range<usize>),
     mut reader: Reader<'_>,
     mut sinks: impl FnMut(&Run, &Reader<'_>) -> Sink<'a>,
@@ -36,7 +37,7 @@ pub fn decode<'a>(
     let (mut findings, shorts) = (Findings::default(), &mut Gathered::zeroed());
     for run in layout.runs(blocks) {
         reader.begin_run(&run);
-        let sink = sinks(&run, &reader);
+        let mut sink = sinks(&run, &reader);
         assert!([0, run.values.len() * sink.dtype.size()].contains(&sink.bytes.len()));
         let sum_energy = match run.format(0) {
             _ if reader.marks.is_empty => {
@@ -45,7 +46,13 @@ pub fn decode<'a>(
             }
             None => simd::run(level, Floats(run.values.len(), reader.plain, sink)),
             Some(_) => {
-                simd::run(level, Tiles(&run, &mut reader, sink, shorts, &mut findings.sketches))
+                let (sketches, device) =
+                    (&mut findings.sketches, device.filter(|_| !sink.bytes.is_empty()));
+                let deliver =
+                    |it| simd::run(level, Deliver(it, &run, &mut reader, &mut sink, sketches));
+                (device.and_then(deliver)).unwrap_or_else(|| {
+                    simd::run(level, Tiles(&run, &mut reader, sink, shorts, sketches))
+                })
             }
         };
         findings.tensors.push((

@@ -14,6 +14,7 @@ use crate::layout::{Layout, Run};
 use crate::measure::Findings;
 use crate::memory::{Largest, Source};
 use crate::message::{Marks, Message, OWNER, Reader, Writer};
+use crate::offload::{self, Device};
 use crate::plain::{Plain, Sends, Wait};
 use crate::random::Key;
 use crate::rule::Rule;
@@ -103,6 +104,7 @@ pub enum Cause {
 /// All that is the same for the jobs of one attempt. The lists are by tensor.
 pub struct Encoder<'a> {
     pub level: Level,
+    pub device: Option<&'a dyn Device>,
     pub layout: &'a Layout,
     pub settings: &'a Settings,
     pub step_key: Key,
@@ -158,7 +160,7 @@ impl Encoder<'_> {
             children.iter_mut().for_each(|child| child.begin_run(&run));
             let marks = combine(tensor.is_none(), fate, &mut children);
             let (values, recent) = places(&run, origin, job.staged);
-            let work = Job {
+            let mut work = Job {
                 run: &run,
                 gradient,
                 children: &mut children,
@@ -187,7 +189,11 @@ impl Encoder<'_> {
                 Some(format) => {
                     let rule =
                         Rule::new(self.settings, format.grid.noise, self.is_early, owns_a_sum);
-                    simd::run(level, Hop(work, rule, &mut writer))
+                    let hop = |it| simd::run(level, offload::Hop(it, &mut work, rule, &mut writer));
+                    match self.device.and_then(hop) {
+                        Some(()) => work.finish(),
+                        None => simd::run(level, Hop(work, rule, &mut writer)),
+                    }
                 }
             };
             let Some(mut outcome) = outcome else {

@@ -28,6 +28,18 @@ struct Symbol {
     bits: u32,
 }
 
+/// A grid in the units of one tile's shorts.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct Steps {
+    /// Of the distance between two borders, in 65,536ths, and half that distance.
+    inverse: i16,
+    shift: i16,
+    /// How far apart the levels lie, and the lowest. They are as large as the inverse rotation allows.
+    unit: i16,
+    lowest: i16,
+}
+
 const fn grid(levels: u16, digits: usize, bits: u32, spacing: f64, noise: f64) -> Grid {
     Grid { levels, symbol: Symbol { digits, levels: levels as i16, bits }, spacing, noise }
 }
@@ -63,13 +75,29 @@ impl Grid {
             * (vectors / digits * bits as usize + self.symbol.of(vectors % digits).bits as usize)
     }
 
-    /// How far apart the levels of so many vectors lie, and the lowest. They are as large as the
-    /// inverse rotation allows.
+    /// Its place in [`GRIDS`].
+    pub fn number(&self) -> u32 {
+        GRIDS.iter().take_while(|grid| grid.levels < self.levels).count() as u32
+    }
+
+    /// Of a symbol.
+    pub fn digits(&self) -> usize {
+        self.symbol.digits
+    }
+
+    /// Of a symbol with so many digits.
+    pub fn bits_of(&self, digits: usize) -> u32 {
+        self.symbol.of(digits).bits
+    }
+
+    /// For a tile of so many vectors.
     #[inline(always)]
-    fn unit_and_lowest<V: Vector>(&self, vectors: usize) -> [V; 2] {
-        let room = ((vectors * SHORTS) as f64).sqrt() + 8.0 * self.noise.sqrt();
-        let half = (self.spacing * MOST_NORM / 8.0 / room) as i16;
-        [V::splat_short(2 * half), V::splat_short(-half * (self.symbol.levels - 1))]
+    pub fn steps(&self, vectors: usize) -> Steps {
+        let root = ((vectors * SHORTS) as f64).sqrt();
+        let inverse = (65_536.0 / (self.spacing * f64::from(NORM) / root) + 0.5) as i16;
+        let half = (self.spacing * MOST_NORM / 8.0 / (root + 8.0 * self.noise.sqrt())) as i16;
+        let shift = 32_768_i32.checked_div(inverse.into()).unwrap_or(0) as i16;
+        Steps { inverse, shift, unit: 2 * half, lowest: -half * (self.symbol.levels - 1) }
     }
 
     /// Packs `values`, whose norm is [`NORM`]. Gives their dot product with their levels, and leaves
@@ -77,10 +105,9 @@ impl Grid {
     #[inline(always)]
     pub fn quantize<V: Vector>(&self, values: &mut [Line], packed: &mut [u8]) -> i32 {
         V::call(inlined!(move || {
-            let step = self.spacing * f64::from(NORM) / ((values.len() * SHORTS) as f64).sqrt();
-            let (inverse, levels) = ((65_536.0 / step + 0.5) as i16, self.symbol.levels);
-            let shift = V::splat_short((32_768 / i32::from(inverse)) as i16);
-            let [unit, lowest] = self.unit_and_lowest::<V>(values.len());
+            let (Steps { inverse, shift, unit, lowest }, levels) =
+                (self.steps(values.len()), self.symbol.levels);
+            let [shift, unit, lowest] = [shift, unit, lowest].map(inlined!(|x| V::splat_short(x)));
             // Codes count from the middle here, which spares an addition for each.
             let [inverse, bottom, top, zero] =
                 [inverse, -(levels / 2), (levels - 1) / 2, 0].map(inlined!(|x| V::splat_short(x)));
@@ -116,8 +143,9 @@ impl Grid {
     #[inline(always)]
     pub fn unpack<V: Vector>(&self, packed: &[u8], levels: &mut [Line]) {
         V::call(inlined!(move || {
-            let ([unit, lowest], mut strings) =
-                (self.unit_and_lowest::<V>(levels.len()), Unpacker::<V>::new(packed));
+            let (Steps { unit, lowest, .. }, mut strings) =
+                (self.steps(levels.len()), Unpacker::<V>::new(packed));
+            let [unit, lowest] = [V::splat_short(unit), V::splat_short(lowest)];
             self.symbol.each(
                 levels,
                 inlined!(|lines: &mut [Line], Symbol { digits, levels, bits }| {

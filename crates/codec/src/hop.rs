@@ -62,16 +62,34 @@ impl Kernel for Hop<'_, '_, '_> {
             job.note(paid.read, staged);
             job.sketch_sent::<V>(window);
 
-            header::write_error((their_error + error) / sent_energy, bytes);
-            let Outcome { measure, has_sent, .. } = &mut job.outcome;
-            *has_sent = true;
-            measure.input_energy += input.energy;
-            measure.error_energy += error;
-            measure.waiting_energy += paid.waiting_energy;
-            measure.held_error += 2.0 * terms.holdback * their_error;
-            measure.added_energy += sent_energy - input.energy;
+            job.outcome.measure.waiting_energy += paid.waiting_energy;
+            let (input_energy, holdback) = (input.energy, terms.holdback);
+            Sent { input_energy, their_error, error, sent_energy, holdback }
+                .note(&mut job.outcome, bytes);
         }
         job.finish()
+    }
+}
+
+/// What a hop has done to a tile. The errors are energies too.
+pub struct Sent {
+    pub input_energy: f64,
+    pub their_error: f64,
+    pub error: f64,
+    pub sent_energy: f64,
+    pub holdback: f64,
+}
+
+impl Sent {
+    /// Also completes the header of the tile's `bytes`.
+    #[inline(always)]
+    pub fn note(self, Outcome { measure, has_sent, .. }: &mut Outcome, bytes: &mut [u8]) {
+        header::write_error((self.their_error + self.error) / self.sent_energy, bytes);
+        *has_sent = true;
+        measure.input_energy += self.input_energy;
+        measure.error_energy += self.error;
+        measure.held_error += 2.0 * self.holdback * self.their_error;
+        measure.added_energy += self.sent_energy - self.input_energy;
     }
 }
 

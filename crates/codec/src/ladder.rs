@@ -20,7 +20,8 @@ const POWER: f64 = 0.375;
 /// A scale moves to the next rung this far along the way. Rounding up costs less error than down.
 const TURNING_POINT: f64 = 0.6;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub struct Ladder {
     pub scales: [f32; RUNGS],
     pub inverses: [f32; RUNGS],

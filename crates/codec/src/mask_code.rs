@@ -19,6 +19,7 @@ const ENTRY_BITS: usize = 7;
 const ENTRIES_IN_A_WORD: usize = 64 / ENTRY_BITS;
 
 /// It remembers the last mask that was spelled out.
+#[derive(Clone)]
 pub struct MaskCode(Mask);
 
 impl MaskCode {

@@ -63,6 +63,7 @@ impl Marks {
 }
 
 /// What the writer and the reader of a message keep alike.
+#[derive(Clone)]
 struct Context {
     /// Each sender has rotations of its own, so that no two members' errors are related.
     key: Key,
@@ -119,6 +120,16 @@ impl<'a> Writer<'a> {
         Some((codec, self.take(codec.len())))
     }
 
+    /// How a tile would be written if it had no zeros.
+    pub fn full_tile<'b>(
+        &self,
+        (run, window): (&Run, &Window),
+        full: &'b Mask,
+    ) -> (TileCodec<'b>, Format) {
+        let (format, key) = self.context.tile(run, window);
+        (TileCodec::new(format, full, full, key), format)
+    }
+
     /// Room for all of a plain run.
     pub fn plain(&mut self, run: &Run) -> &mut [u8] {
         self.take(run.values.len() * size_of::<f32>())
@@ -154,6 +165,7 @@ impl<'a> Writer<'a> {
 }
 
 /// Reads a message of either form, run by run. Any bytes are accepted, and what they lack is zero.
+#[derive(Clone)]
 pub struct Reader<'a> {
     context: Context,
     rest: &'a [u8],

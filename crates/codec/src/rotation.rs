@@ -62,6 +62,12 @@ static TURNS: [[Factors; 2]; PLACES + GROUP / 2] = {
     table
 };
 
+/// All the constants that a device's rotation needs.
+pub fn tables() -> [&'static [u8]; 5] {
+    use bytemuck::cast_slice as bytes;
+    [bytes(&QUARTERS), bytes(&TURNS), bytes(&SIGNS), bytes(&LANE_TURNS), bytes(&SHORT_TURN)]
+}
+
 /// Rotates the first `len` vectors, or undoes that. Meanwhile it fetches what lies `ahead`.
 #[inline(always)]
 pub fn rotate<V: Vector, const UNDOES: bool>(

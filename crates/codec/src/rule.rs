@@ -72,6 +72,12 @@ impl Rule {
         }
     }
 
+    /// As a device's kernel takes it.
+    pub fn numbers(self) -> [f64; 6] {
+        let Self { feedback, repayment, forgetting, shrink, noise, is_early } = self;
+        [feedback, repayment, forgetting, shrink, noise, is_early.into()]
+    }
+
     /// For accounts with these energies, relative to the input's.
     pub fn terms(self, recent: f64, residual: f64) -> Terms {
         let pay = |energy: f64, most: f64| most.min(self.noise / energy);

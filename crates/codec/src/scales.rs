@@ -28,8 +28,8 @@ const PACKED_ROOM: usize = 2 * SIDE * RUNG_BITS / 8 + 1;
 /// A bit for each column and each row whose scale is sent.
 #[derive(Clone, Copy)]
 pub struct Scaled {
-    columns: u64,
-    rows: u64,
+    pub columns: u64,
+    pub rows: u64,
     column_bits: usize,
 }
 

@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::memory::{get, product};
+use crate::memory::{get, product, to_floats};
 use crate::random::Key;
 use crate::simd::{LANES, Line, Vector, inlined, unrolled};
-use crate::tiling::ACROSS;
+use crate::tiling::{ACROSS, SIDE};
 
 /// The energy of a sketch is that of its values to within the root of 2 over this.
 pub const BUCKETS: usize = 128;
@@ -19,7 +19,7 @@ const VECTORS: usize = BUCKETS / LANES;
 
 /// A tile's rows take their signs from so many places in [`SIGNS`].
 const PLACES: usize = 32;
-static SIGNS: [Line; PLACES + ACROSS] = {
+pub static SIGNS: [Line; PLACES + ACROSS] = {
     let (mut signs, mut i) = ([Line([0.0; _]); _], 0);
     while i < signs.len() * LANES {
         signs[i / LANES].0[i % LANES] = [1.0, -1.0][Key(1).draw(i as u64) as usize % 2];
@@ -46,7 +46,7 @@ impl Sketch {
     #[inline(always)]
     pub(crate) fn add_tile<V: Vector>(&mut self, lines: &[Line], key: Key) {
         V::call(inlined!(move || {
-            let (mut draw, first) = (key.draw(0), key.draw(1) as usize);
+            let (mut draw, mut halves) = (key.draw(0), [[0.0; SIDE]; 2]);
             let mut next_signs = inlined!(|| {
                 draw = draw.wrapping_mul(0xd134_2543_de82_ef95).wrapping_add(1);
                 get::<V>(&SIGNS[(draw >> (64 - PLACES.ilog2())) as usize..], 0)
@@ -69,16 +69,22 @@ impl Sketch {
                 for row in rest.iter().step_by(2) {
                     add(row);
                 }
-                let (sums, buckets) = (product(sums, next_signs()), self.0.as_flattened_mut());
-                unrolled!(|i| {
-                    let to = LANES * (first.wrapping_add(ACROSS * parity + i) % VECTORS);
-                    let sums = sums[i].to_array();
-                    for lane in 0..LANES {
-                        buckets[to + lane] += f64::from(sums[lane]);
-                    }
-                });
+                halves[parity] = to_floats(product(sums, next_signs()));
             }
+            self.add_sums(&halves, key);
         }))
+    }
+
+    /// Adds the sums of a tile's even rows and of its odd ones.
+    #[inline(always)]
+    pub(crate) fn add_sums(&mut self, halves: &[[f32; SIDE]; 2], key: Key) {
+        let (first, buckets) = (key.draw(1) as usize, self.0.as_flattened_mut());
+        for (i, sums) in halves.as_flattened().as_chunks::<LANES>().0.iter().enumerate() {
+            let to = LANES * (first.wrapping_add(i) % VECTORS);
+            for lane in 0..LANES {
+                buckets[to + lane] += f64::from(sums[lane]);
+            }
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use crate::memory::{Ahead, Row, get, product, times, to_floats};
 use crate::random::Key;
 use crate::rotation::{NORM, rotate};
 use crate::scales::{Codes, Scaled};
-use crate::simd::{Vector, inlined, unrolled};
+use crate::simd::{SHORTS, Vector, inlined, unrolled};
 use crate::tiling::{SIDE, Tile};
 
 /// It is added to each short that a tile decodes to, since only a zero may decode to zero.
@@ -30,6 +30,16 @@ pub struct Format {
     pub column_bits: usize,
 }
 
+impl Format {
+    /// A rare row of a table may wait long for its next gradient, and so would its error. So a tile
+    /// has 8 bits a value if its zeros let it do that in half the bytes of a `full` result.
+    #[inline(always)]
+    pub fn most_sparse_count(self, full: &Mask) -> usize {
+        let vectors = self.grid.packed_len(full.vectors()) / Grid::FINEST.packed_len(1);
+        (usize::from(self.bits) * full.count / (2 * 8)).min(vectors * SHORTS)
+    }
+}
+
 /// Room to work on a tile.
 #[derive(Zeroable)]
 pub struct Work {
@@ -41,9 +51,9 @@ pub struct Work {
 #[derive(Clone, Copy)]
 pub struct TileCodec<'a> {
     pub mask: &'a Mask,
-    grid: &'static Grid,
-    scaled: Scaled,
-    key: Key,
+    pub grid: &'static Grid,
+    pub scaled: Scaled,
+    pub key: Key,
 }
 
 /// What a tile says besides its levels.
@@ -109,13 +119,9 @@ impl<V: Vector> Expansion<'_, V> {
 
 impl<'a> TileCodec<'a> {
     /// For a tile with this `mask`, which would be `full` without zeros.
-    ///
-    /// A rare row of a table may wait long for its next gradient, and so would its error. So a tile
-    /// has 8 bits a value if its zeros let it do that in half the bytes of a full result.
     #[inline(always)]
     pub fn new(format: Format, mask: &'a Mask, full: &Mask, key: Key) -> Self {
-        let is_sparse = 2 * 8 * mask.count <= usize::from(format.bits) * full.count
-            && Grid::FINEST.packed_len(mask.vectors()) <= format.grid.packed_len(full.vectors());
+        let is_sparse = mask.count <= format.most_sparse_count(full);
         let grid = if is_sparse { Grid::FINEST } else { format.grid };
         let scaled = match format.has_scales {
             true => Scaled::new(mask, full, format.column_bits),
@@ -175,11 +181,16 @@ impl<'a> TileCodec<'a> {
         shorts: &mut Gathered,
         ahead: &mut Ahead,
     ) -> Sizes<V> {
-        let (scales, packed) = bytes[header::LEN..].split_at(self.scaled.len());
+        let packed = &bytes[header::LEN + self.scaled.len()..];
         self.grid.unpack::<V>(packed, &mut shorts.lines()[..self.mask.vectors()]);
-        let sizes = Sizes::new(bytes, Codes::read(self.scaled, scales));
+        let sizes = Sizes::new(bytes, self.codes(bytes));
         self.unrotate::<V>(shorts, ahead);
         sizes
+    }
+
+    #[inline(always)]
+    pub fn codes(&self, bytes: &[u8]) -> Codes {
+        Codes::read(self.scaled, &bytes[header::LEN..][..self.scaled.len()])
     }
 
     #[inline(always)]

@@ -24,6 +24,11 @@ pub fn check(device: &Arc<dyn Device>, seed: u64) {
     if random.bool() {
         settings.levels = [(); _].map(|()| random.choice([2, 3, 4, 5, 6, 11, 256]).unwrap());
     }
+    // One leaf that outweighs the others, behind coarse hops, makes the owner's input noisy.
+    let loudness = if random.u8(..6) == 0 { 10.0 } else { 1.0 };
+    if loudness > 1.0 {
+        settings.levels = [2, 4, 2, 2, 2, 2];
+    }
     settings.row_column_scales = random.u8(..8) > 0;
     let dtype = random.choice([Dtype::Float32, Dtype::Bfloat16, Dtype::Float16]).unwrap();
     let codec = || Codec::new(vec![TensorSpec::new("", shape)], settings.clone(), seed);
@@ -34,11 +39,12 @@ pub fn check(device: &Arc<dyn Device>, seed: u64) {
             random.choice([1.0, 1.0, 1.0, 1.0, 0.3, 1e-3, 500.0, 1e-9, 1e-25, 1e25]).unwrap();
         let pattern = random.u64(..);
         let gradients = EXTRA_BITS.map(|_| gradient(shape, dtype, pattern, random));
-        let sources = gradients.each_ref().map(|words| Source {
+        let mut sources = gradients.each_ref().map(|words| Source {
             dtype,
             bytes: &cast_slice(words)[..words.len() * dtype.size()],
             factor,
         });
+        sources[0].factor *= loudness;
         let [expected, found] = chains.each_mut().map(|chain| chain.step(step, sources));
         for (member, (expected, found)) in expected.0.iter().zip(&found.0).enumerate() {
             assert!(expected == found, "member {member} in step {step} of seed {seed}");

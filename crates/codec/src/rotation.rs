@@ -9,6 +9,8 @@
 //! The signs are quarters, so each transform keeps the norm, and no value can pass that. The
 //! inverse has its signs last, and so works on values of a quarter the size.
 
+use std::hint::black_box;
+
 use bytemuck::{Pod, Zeroable, cast_ref};
 
 use crate::memory::Ahead;
@@ -100,11 +102,11 @@ fn near_pass<V: Vector, const UNDOES: bool>(
     key: Key,
     ahead: &mut Ahead,
 ) {
-    let groups = len.div_ceil(GROUP);
+    let (groups, draws) = (len.div_ceil(GROUP), draws(key));
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
         let lines = &mut lines[(group * GROUP).min(len - GROUP)..][..GROUP];
-        transform::<V::Register, UNDOES, false>(lines, inlined!(|k| k), key.draw(group as u64));
+        transform::<V::Register, UNDOES, false>(lines, inlined!(|k| k), draws[group]);
         ahead.fetch_row();
     }
 }
@@ -116,15 +118,23 @@ fn far_pass<V: Vector, const UNDOES: bool>(
     key: Key,
     ahead: &mut Ahead,
 ) {
-    let groups = len.div_ceil(GROUP).min(MOST / GROUP);
+    let (groups, draws) = (len.div_ceil(GROUP).min(MOST / GROUP), draws(key));
     // In 65,536ths of a vector. If it is less than one, evenly spaced vectors are in two groups.
     let pace = (len << 16).div_ceil(groups * GROUP);
     for group in 0..groups {
         let group = in_order::<UNDOES>(group, groups);
         let place = inlined!(|k: usize| (((group + k * groups) * pace) >> 16) % MOST);
-        transform::<V::Register, UNDOES, true>(lines, place, key.draw(group as u64));
+        transform::<V::Register, UNDOES, true>(lines, place, draws[group]);
         ahead.fetch_row();
     }
+}
+
+/// For each group. They are drawn first, or each group would wait for its own.
+#[inline(always)]
+fn draws(key: Key) -> [u64; MOST / GROUP] {
+    let mut draws = [0; _];
+    unrolled!(|group in 0, 1, 2, 3, 4, 5, 6, 7| draws[group] = black_box(key.draw(group as u64)));
+    draws
 }
 
 /// Rotates one group, whose vectors lie at these places.

@@ -116,3 +116,26 @@ Commit 366eaa30 has the whole of it, and `git show 366eaa30:crates/gpu/src/cuda.
 | `crates/gpu/src/{cuda,device,emulated,gpu,lane,tensor}.rs`, `build.rs`, `tests/driver.cpp`, `kernel/{compile.py,lanes.h}` | The driver, its stand-in and the emulation know nothing of the arithmetic. |
 | `crates/python/src/gpu.rs`, `backend/{gpus.rs,shares/lending.rs}`, `torch/bridges/coding.py`, `replicas/gpus.py`, `tests/gpu`, `tests/job/test_job_gpu_codec.py`, `benchmarks/pytorch/gpu_codec.py` | The same. Reverting the commit "Take the GPU codec out of the build" restores them, with their hooks in the runtime. |
 | The rest of `crates/gpu`, and `crates/codec/src/offload` | To be written again: one thread block for each 64 × 64 tile, with the second account cached beside the residual. |
+
+## The kernel again, for the frozen bits
+
+The kernel is ported, and gives the CPU's bits in emulation. **No worker uses it yet.** `Codec::with_device` takes all values from the host's memory, so it serves only to check and time the kernel.
+
+**The design.** A block of 256 threads does one tile, in 46 KB of shared memory. The old kernel gave 16 lanes to 256 values, but a tile of 4,096 would leave a processor too few threads.
+The source is a row of *phases*, each a loop whose turns are independent and lie between two barriers. So the host runs the same C as plain loops, backwards and in memory full of NaNs, and needs no fibers.
+
+| | who does it |
+|---|---|
+| Tiles of any shape, with any zeros, children, grid and type, and an owner's holdback | The kernel. The old one left masks and short blocks to the CPU. |
+| A tile with a bad value, or with an energy outside 2⁻⁸⁰ to 2¹²⁷ | The CPU does that tensor's part of the chunk again. |
+| Places, keys, masks' codes, lengths, the header's error, the ends of checksums and sketches, and all measures | The CPU's own code, in `codec/src/offload`. |
+| The rotation's tables, the ladders, and each grid's steps for each length | Rust makes them, and the kernel reads them. |
+| `Rule::terms`, `Rule::hold_back`, the choice of a ladder, and which sides have scales | **Written twice**, in about 40 lines. They depend on sums in mid-tile, so sharing them would take a trip over the bus for each. |
+
+**What has run.** `cargo test -p ringsum-gpu` draws shapes, grids, zeros, types and sizes for four members and four steps. It compares messages, both accounts, checksums, measures, sketches and sums.
+It passed on 1,500 seeds at the first try, which we distrusted, so we planted seven bugs. It caught six. The seventh was in the rule for a noisy input, which the test now draws, and then caught too.
+NVRTC 13.2 compiles it for sm_90 with 80 and 64 registers, and 76 bytes of spills. `crates/gpu/examples/cuda.rs` runs the same check on a real GPU, and times the kernel.
+**It has not run on a GPU**, and is not tuned.
+
+**What a worker still lacks** is the first two rows of the table above this section: the streams, the pinned buffers, the cache of the accounts, and the hooks in PyTorch and in replicas.
+They are about 3,000 lines, 350 of them Python, and we did not want to restore them before the kernel had run on a GPU. A tile's report has 6 KB, which must shrink before it crosses a bus.

@@ -11,6 +11,7 @@ from meshes import HEAD, Transformer, check_scores, through_a_kill_and_another_l
 from replica_crews import replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.job import load_checkpoint
+from ringsum.job.replica.state import ShardedState
 from ringsum.torch import Batches, Stream
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict
@@ -87,6 +88,12 @@ def test_two_rounds_of_a_stream_equal_plain_pytorch(replicas):
     check_scores(crew)
 
 
+def test_teams_work_until_a_deadline(replicas):
+    script = variant(Transformer, micro_batches=1, way={"step_seconds": 0.2})
+    check_each_item_once(crew := replicas(script, "dp=2 tp=2", 1, 4).ends(), 1, ITEMS)
+    check_against_plain_pytorch(crew)
+
+
 class Spoilt(Transformer):
     """Each bad batch fails on one process of its team alone, and one fails in a score too."""
 
@@ -140,6 +147,28 @@ def test_compressed_shards_get_the_sums_of_whole_tensors_and_resume_with_their_b
     torch.testing.assert_close(resumed["model"], unbroken["model"], rtol=0, atol=0)
 
 
+@pytest.mark.parametrize("layout", ["whole", "tp=2"])
+def test_only_the_first_process_saves_or_loads_the_owed_sum(replicas, tmp_path, layout):
+    """It is as large as the whole model, which may not fit a server once for each GPU."""
+
+    class Watched(Transformer):
+        epochs, options = None, {"bits": 2, "exact_saves": True}
+
+        def add_tasks(self):
+            def prepare(state, header, usual=ShardedState.prepare):
+                buffers = usual(state, header)
+                paths = zip(state._incoming.shapes, buffers, strict=True)
+                self.record("owed", bytes=sum(b.nbytes for path, b in paths if "(owed)" in path))
+                return buffers
+
+            ShardedState.prepare = prepare
+
+    for steps in 2, 4:
+        crew = replicas(variant(Watched, steps=steps), layout, 2, 2).ends()
+    assert {each["worker"] for each in crew.events("owed") if each["bytes"]} == {"w0", "w1"}
+    assert "written off" not in crew.output()
+
+
 @pytest.mark.parametrize("keys", ["numbers", "names"])
 def test_start_from_cuts_a_whole_checkpoint_into_shards(replicas, tmp_path, keys):
     class Trained(Transformer):
@@ -165,6 +194,12 @@ def test_start_from_cuts_a_whole_checkpoint_into_shards(replicas, tmp_path, keys
 class ForgetsTheMesh(Transformer):
     def main(self):
         self.options = {**self.options, "replica": dist.group.WORLD}
+        super().main()
+
+
+class GivesASlice(Transformer):
+    def main(self):
+        self.options = {**self.options, "replica": self.options["replica"]["dp"]}
         super().main()
 
 
@@ -195,7 +230,8 @@ class ShardsOverAll(Transformer):
         (ForgetsTheMesh, "dp=2 tp=2", 'Give Job replica=mesh, with mesh_dim_names=("dp", "tp")'),
         (ForgetsTheMesh, "tp=4", "model.words.weight is not cut as the replica's mesh says"),
         (ShardsOverAll, "tp=4", "model.extra.weight is not cut as the replica's mesh says"),
-        (Transformer, "dp=2 cp=2", "Job has no pipeline, context or expert parallelism"),
+        (GivesASlice, "dp=2 tp=2", "the mesh of all the default group, and no slice"),
+        (Transformer, "cp=4", "Job has no pipeline, context or expert parallelism"),
         (Transformer, "dp_replicate=4 dp=1", "a mesh that only replicates"),
         (Unseeded, "dp=2 tp=2", "the same part of model/norm.bias, with different values"),
         (NormsItsHeads, "dp=2 tp=2", "all hold blocks.1.attention.head_norm.weight, and get"),

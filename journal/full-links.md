@@ -50,7 +50,19 @@ Turning off `tcp_slow_start_after_idle` changed nothing. The sums' trees, their 
 
 ## The rows
 
-RESULTS
+`python -m benchmarks.goodput ROW` on the idle EPYC, one row at a time, with 6 to 10 timed steps and new seeds. No answer was wrong. The limit on a mean's error is 1.5 again, which 978bd0d7 had raised to 2. No step came near it, and we did not find what had given 1.62.
+
+| row | goal | before | one run, before the second form of even owners | its ms of compute, others and sum |
+|---|--:|--:|--:|---|
+| `four-passes` | 86% | 82.6 | 83.9 | 1,517, 8, 260 |
+| `two-rounds` | 96% | 87.2 | 89.2 | 1,553, 15, 115 |
+| `one-pass` | 96% | 92.7 | 92.3 | 1,538, 51, 30 |
+| `speech` | 84% | 82.6 | 85.3 | 1,500, 45, 187 |
+| `speech-two-rounds` | 92% | | 93.0 | 1,516, 45, 15 |
+| `uneven` | 95% | 93.5 | 94.0 | 1,489, 77, 5 |
+| `noisy` | 90%, over its floor of 88.8 | 85.3 | 88.3 | 1,625, 142, 5 |
+
+`uneven` and `noisy` hardly use the wire, and nothing on this page helps them. Their earlier figures, and that of `speech`, came from four rows at once.
 
 ## What stands in the way
 

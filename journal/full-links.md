@@ -50,7 +50,7 @@ Turning off `tcp_slow_start_after_idle` changed nothing. The sums' trees, their 
 
 ## The rows
 
-`python -m benchmarks.goodput ROW` on the idle EPYC, one row at a time, with 6 to 10 timed steps and new seeds. No answer was wrong. The limit on a mean's error is 1.5 again, which 978bd0d7 had raised to 2. No step came near it, and we did not find what had given 1.62.
+`python -m benchmarks.goodput ROW` on the idle EPYC, one row at a time, with 6 to 10 timed steps and new seeds. No answer was wrong. The limit on a mean's error is 1.5 again, which 978bd0d7 had raised to 2. No step reached it, and we did not find what had given 1.62.
 
 | row | goal | before | one run, before the second form of even owners | its ms of compute, others and sum |
 |---|--:|--:|--:|---|

@@ -63,7 +63,7 @@ def load(request, job, wrap):
         else:
             saved = {name: state_of(each) for name, each in theirs.items()} | {"step": 1}
             names = {"objects": ours, "declared": ours, "optimizers": []}
-            start_from.load(SimpleNamespace(start_from=lambda: saved, **names))
+            start_from.load(SimpleNamespace(start_from=lambda: saved, **names), State(ours))
 
     return load
 

@@ -201,6 +201,46 @@ Holding admissions until a round has committed is the first thing to try. It was
 
 Three wrong guesses: that whole views were flooded (members get deltas), that missed rounds had their holders in one rack (they are hashed), and that the first member's role had it evicted in the starved day.
 
-## After the changes that these tables led to
+## After the changes to the wire and the view change
 
-The question: at the reference's ratio on 250 machines, and in the day of 1,008, what have the changes to the codec, the wire and the view change gained?
+The question: what have they gained on separate machines? **These runs show no gain that stands out of the machines' noise.**
+
+At the reference's ratio, on 250 machines, 45b76377 ran in turn with 366eaa30. Each figure is the median of nine steps. Our time limit cut off the third run of the new build.
+
+| in the order run | a step | the longest | the last gradient | from that to the commit | core-seconds | of those, the codec | MB sent |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 366eaa30 | 2.33 | 2.72 | 1.82 | 0.51 | 0.33 | 0.12 | 11.8 |
+| 45b76377 | 2.34 | 4.04 | 1.90 | 0.44 | 0.39 | 0.17 | 12.0 |
+| 366eaa30 | 2.20 | 2.29 | 1.73 | 0.46 | 0.34 | 0.13 | 11.8 |
+| 45b76377 | 2.12 | 2.30 | 1.83 | 0.29 | 0.37 | 0.16 | 12.0 |
+| 366eaa30 | 2.32 | 3.90 | 1.80 | 0.51 | 0.36 | 0.14 | 11.8 |
+
+So a step is 1.4 to 1.6 times its limit in both. The new build ends sooner after the last gradient, has that gradient later, and still takes a tenth more CPU. In one run of each, the longest step sent its sum twice.
+
+The day of 1,008 ran once more at 0ffd5d40, with the second run's timetable and the line capped. **It was slower: goodput 39.5%, and 3.75 s a step before any fault.** The machines were others, so the two builds cannot be compared by it.
+
+| seconds: half, 90%, last, in steps 3 to 12 | the batch has begun | the gradient is handed in | the result is held | a step | the usual machine's AdamW | its codec |
+|---|---|---|---|--:|--:|--:|
+| the second run | 0.09, 0.14, 0.34 | 1.58, 1.66, 1.94 | 2.01, 2.02, 2.04 | 2.06 | 0.057 | 0.025 |
+| 0ffd5d40 | 0.12, 0.19, 1.11 | 1.62, 1.72, 3.16 | 3.65, 3.68, 3.73 | 3.75 | 0.072 | 0.062 |
+
+- Some or all of these machines lacked AVX-512. One took six times the usual time for PyTorch's own update, and another lost 4.6 cores to theft. Nine in ten workers were only 0.06 s later than before, and the last 1.2 s.
+- Over the day, until 90% held the result, machines computed for 61% of the time and sent after their passes for 1%. They waited for later gradients for 27%, for chunks for 10%, and for the commit for 1%.
+- No answer was wrong, all 344 hand-overs ended, and the pause had its exact save after 23 s. The silent third's step took 9.2 s.
+- The two returns evicted three healthy members over the capped line, and their longest step took 8.7 s. There was no storm.
+- The 16 workers of one machine came back twice, and had no batch in the 50 s or more that they lived. We did not trace that.
+
+## What stands in the way of twice the limit
+
+| job | times the limit | what stands in the way | the measurement |
+|---|--:|---|---|
+| full size, on these machines | 1.4 | Already within. The slowest machines set one pace for all. | 39% of the time is waiting for chunks, with every link at half of its bare rate |
+| full size, on 10 Gbit/s | not run | The cores, and not the wire | 7.7 core-seconds a step at ee6adfe1, against 1 s of backward pass and 0.47 s of wire |
+| the reference's ratio, 250 machines | 1.4 to 1.6 | Already within. The last gradient, and the sum's end. | 0.3 to 0.4 s, and 0.3 to 0.4 s |
+| the day of 1,000 | 1.9 on calm machines, and 2.5 to 5.2 on others | **A step waits for its slowest machine, if that is slow but moving.** | Waiting for later gradients is the largest loss in every run, at 20% to 40% of all time. The last gradient came 0.3 to 1.4 s after the 90th percentile. |
+
+That wait is the tail, so the remedy is to move the slow ones' work. `step_seconds` and `batches_per_step` already do so, and were not tried here, since these runs have the defaults. Neither helps where the slow machine also relays others' sums slowly. A member that is slow on the CPU would have to own less of the sum, or be evicted.
+
+Behind that come the agents' roll calls, which left a third's replacements idle for 35 to 64 s, and a full-size start, which takes 44 s.
+
+Not measured: 366eaa30 at full size on 256 machines, a full-size save to its end, and whether the residuals were conserved in these days.

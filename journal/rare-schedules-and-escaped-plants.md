@@ -30,12 +30,6 @@ A quicker view change then let three more escape, which only a few random seeds 
 | a tie ends a healthy worker | A script stops the ring twice, before all have a result. | 20 of 200 |
 | replayed on another state of the codec | It is hunted in the fleet family, and still has no script. | 2 of 1,426 |
 
-## A script that promised more than the design
-
-`a_worker_that_is_backing_off_replaces_one_end_of_a_cut` asks that the very next ring have the absent worker. It failed 4 seeds of 1,500, and none before the day's changes.
-In all four that worker needed a copy, which took longer than the second for which a ring waits. A real copy takes minutes, and a ring must try again meanwhile, since the cut may have healed.
-**So the script now runs with a history that always suffices.** A second one keeps the short histories, and gives the worker 2 s more. Both pass 3,000 seeds.
-
 ## The owed sum
 
 The simulator's backend shared an owed sum out in a flush, where the runtime keeps it. It now keeps it too, and adds a second owed round to it. Jobs with owed rounds also draw plain flushes.

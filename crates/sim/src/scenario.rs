@@ -258,7 +258,7 @@ impl Scenario {
     /// A script speaks of ranks and of seconds, so it fixes the order of the ring and the timeouts.
     pub fn draw_for(script: &Script, rng: &mut Rng) -> Self {
         let (workers, milliseconds) = (script.quorum.workers, Duration::from_millis);
-        let mut drawn = Self {
+        let drawn = Self {
             quorum: script.quorum,
             racks: 1,
             shares_model: script.shares_model,
@@ -284,8 +284,6 @@ impl Scenario {
             has_operator: !script.quorum.is_fixed,
             ..Self::draw(rng)
         };
-        drawn.retention.rounds =
-            script.has_long_history.then_some(1_000).or(drawn.retention.rounds);
         if script.is_one_machine { Self { hosts_per_machine: usize::MAX, ..drawn } } else { drawn }
     }
 }

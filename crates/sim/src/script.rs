@@ -8,7 +8,6 @@
 //! With `patient`, `heartbeat_timeout` is 3 s. With `auto`, that is the `straggler_wait`.
 //! With `lockstep`, the patience is 3 s. With `slow-store`, a call to the store may take 3 s to fail.
 //! With `sliced`, the model is always large enough to be copied in slices.
-//! With `long-history`, members keep 1,000 steps, so that one that returns needs no copy.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
@@ -78,7 +77,6 @@ pub struct Script {
     pub(crate) is_lockstep: bool,
     pub(crate) has_slow_store: bool,
     pub(crate) is_sliced: bool,
-    pub(crate) has_long_history: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -278,7 +276,7 @@ fn header(words: &[&str]) -> Option<Script> {
         _ => (Quorum::majority_of(workers), options),
     };
     let known = ["skipping", "auto", "no-model", "refusing", "widening", "one-machine", "patient"];
-    let known = [&known[..], &["lockstep", "slow-store", "sliced", "long-history"]].concat();
+    let known = [&known[..], &["lockstep", "slow-store", "sliced"]].concat();
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum,
         skips: options.contains(&"skipping"),
@@ -291,7 +289,6 @@ fn header(words: &[&str]) -> Option<Script> {
         is_lockstep: options.contains(&"lockstep"),
         has_slow_store: options.contains(&"slow-store"),
         is_sliced: options.contains(&"sliced"),
-        has_long_history: options.contains(&"long-history"),
         lines: Vec::new(),
     })
 }

@@ -30,6 +30,13 @@ A quicker view change then let three more escape, which only a few random seeds 
 | a tie ends a healthy worker | A script stops the ring twice, before all have a result. | 20 of 200 |
 | replayed on another state of the codec | It is hunted in the fleet family, and still has no script. | 2 of 1,426 |
 
+## A ring gave up on a worker that was fetching its copy
+
+A ring that can only go on with both ends of a partition waits a second for an absent worker to replace one. A worker that needs a copy takes longer.
+Its script failed none of 1,500 seeds before the view change became quicker, and 4 after. All four fetched a copy.
+A member that is asked for one now tells the others, and the ring waits 3 s more. The script then passed 6,000 seeds.
+The wait is bounded, since a real copy can take minutes and the cut may heal meanwhile. Such a ring still fails again until the worker is there.
+
 ## The owed sum
 
 The simulator's backend shared an owed sum out in a flush, where the runtime keeps it. It now keeps it too, and adds a second owed round to it. Jobs with owed rounds also draw plain flushes.

@@ -75,6 +75,8 @@ pub struct Reports {
     pub newborn: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
+    /// An absent worker, which could replace one end of a partition, is fetching a copy.
+    pub aid_is_copying: bool,
     /// The norms of the residuals that the suspects and the excused take into a round, by rank and
     /// round, from whoever heard them.
     pub norms: BTreeMap<(usize, u64), f64>,
@@ -107,6 +109,7 @@ impl Reports {
         grew |= self.leaving.merge(&other.leaving) | self.vouched.merge(&other.vouched);
         grew |= self.newborn.merge(&other.newborn) | self.ended.merge(&other.ended);
         grew |= self.without_gradient.merge(&other.without_gradient);
+        grew |= other.aid_is_copying && !std::mem::replace(&mut self.aid_is_copying, true);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -186,7 +189,7 @@ impl Reports {
         let marks = [&self.gone, &self.ended, &self.overdue, &self.proposers].map(MemberSet::len);
         let kinds = [self.reports.len(), self.epochs.len(), self.acks.len(), self.excused.len()];
         let stage = (is_full, self.acknowledged_a_successor(me), self.wanted, self.answered);
-        digest(&(marks, kinds, stage, self.store, &self.denials))
+        digest(&(marks, kinds, stage, self.store, &self.denials, self.aid_is_copying))
     }
 
     fn entries(&self) -> usize {

@@ -19,6 +19,8 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const SETTLE: Duration = Duration::from_millis(20);
 /// How long it takes an absent worker to see that the ring is stalled, and to ask for admission.
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
+/// How much longer it is given if it needs a copy. The ring then tries again, as the cut may have healed.
+const TIME_TO_COPY: Duration = Duration::from_secs(3);
 /// Even a member that is all alone looks at the store every few seconds.
 const MOST_FRAGMENTS: usize = 16;
 /// So many members keep trying the store at full pace. The rest pause twice as long after each try,
@@ -300,10 +302,23 @@ impl ViewChange {
         self.blocked.is_some() || (is_overdue && !self.is_spreading(now))
     }
 
+    /// An absent worker has asked us for some of a copy.
+    pub fn note_copying(&mut self) {
+        if self.is_partitioned() && !std::mem::replace(&mut self.reports.aid_is_copying, true) {
+            self.gossip.has_news = true;
+        }
+    }
+
+    fn is_partitioned(&self) -> bool {
+        let reporters = self.reports.reporters();
+        self.reports.suspects().iter().any(|rank| reporters.contains(rank))
+    }
+
     /// Only the member that was asked can admit one, so it is given as long again to write the view.
     pub fn absent_had_time(&self, now: Duration) -> bool {
         let has_asked_another = self.reports.proposers.iter().any(|member| member != self.me);
-        let time = TIME_TO_ASK * (1 + u32::from(has_asked_another));
+        let time = TIME_TO_ASK * (1 + u32::from(has_asked_another))
+            + TIME_TO_COPY * u32::from(self.reports.aid_is_copying);
         self.complete_since.is_some_and(|since| now >= since + time)
     }
 
@@ -350,11 +365,10 @@ impl ViewChange {
 
     /// Those that passed the others' reports on to us may all have died since.
     fn may_have_lost_touch(&self, now: Duration) -> bool {
-        let reporters = self.reports.reporters();
         self.complete_since.is_some_and(|since| now >= since + LOST_TOUCH_AFTER * self.stretch)
             && self.blocked.is_none()
             && self.reports.store.is_none()
-            && self.reports.suspects().iter().any(|rank| reporters.contains(rank))
+            && self.is_partitioned()
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view

@@ -84,6 +84,15 @@ impl Consensus {
         Candidate { worker: self.me.clone(), holds, ended: self.ended.clone(), leaves: false }
     }
 
+    /// A stopped ring that needs `asker` waits longer for it, since it has to fetch a copy first.
+    pub fn note_copying(&mut self, asker: &Peer) {
+        if let Phase::Stopped(change) = &mut self.phase
+            && self.view.absentee(&asker.name).is_some_and(|absent| absent.reason.may_return())
+        {
+            change.note_copying();
+        }
+    }
+
     /// Tells the ring of the deaths that we, or those who have asked us for admission, have proved.
     pub(super) fn report_deaths(&mut self) {
         let Phase::Stopped(change) = &mut self.phase else { return };

@@ -150,6 +150,7 @@ impl<B: Backend> Worker<B> {
         request: Request,
         now: Duration,
     ) -> Result<Response, u64> {
+        self.consensus.note_copying(&from);
         let (Request::Offer { wish, .. }, false) = (request, self.settings.shares_model) else {
             self.outbox.wake();
             return Err(self.snapshots.machine.requested(from, request, now));

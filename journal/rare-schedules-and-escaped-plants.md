@@ -34,7 +34,9 @@ A quicker view change then let three more escape, which only a few random seeds 
 
 A ring that can only go on with both ends of a partition waits a second for an absent worker to replace one. A worker that needs a copy takes longer.
 Its script failed none of 1,500 seeds before the view change became quicker, and 4 after. All four fetched a copy.
-A member that is asked for one now tells the others, and the ring waits 3 s more. The script then passed 6,000 seeds.
+The copy was slow because only the member that had been to the store knew that the ring was blocked. The others waited for their callers to seem stuck before they bore witness.
+Now a blocked member that is asked for a copy tells the others. They answer at once, so that one seed's copy took 0.2 s and not 1.3 s, and the ring waits up to 3 s more.
+The longer wait alone broke the script that asks for the next ring within 1.5 s. With both, the two scripts pass 3,000 seeds each.
 The wait is bounded, since a real copy can take minutes and the cut may heal meanwhile. Such a ring still fails again until the worker is there.
 
 ## The owed sum

@@ -75,7 +75,7 @@ pub struct Reports {
     pub newborn: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
-    /// An absent worker, which could replace one end of a partition, is fetching a copy.
+    /// A partition blocks the ring, and an absent worker that could replace one end fetches a copy.
     pub aid_is_copying: bool,
     /// The norms of the residuals that the suspects and the excused take into a round, by rank and
     /// round, from whoever heard them.

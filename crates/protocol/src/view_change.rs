@@ -69,6 +69,8 @@ pub struct ViewChange {
     /// When we were last out of touch, if the reports say that we were.
     pub lapsed_until: Duration,
     pub stopped_at: Duration,
+    /// By an absent worker that may return.
+    pub was_asked_for_copy: bool,
     me: usize,
     members: usize,
     /// By how much overload slows all that follows.
@@ -112,6 +114,7 @@ impl ViewChange {
             accused: MemberSet::default(),
             lapsed_until: now,
             stopped_at: now,
+            was_asked_for_copy: false,
             me,
             members,
             stretch: 1,
@@ -302,9 +305,10 @@ impl ViewChange {
         self.blocked.is_some() || (is_overdue && !self.is_spreading(now))
     }
 
-    /// An absent worker has asked us for some of a copy.
+    /// Tells the others if we are blocked for want of one that has asked us for a copy.
     pub fn note_copying(&mut self) {
-        if self.is_partitioned() && !std::mem::replace(&mut self.reports.aid_is_copying, true) {
+        let is_needed = self.was_asked_for_copy && self.blocked.is_some() && self.is_partitioned();
+        if is_needed && !std::mem::replace(&mut self.reports.aid_is_copying, true) {
             self.gossip.has_news = true;
         }
     }

@@ -89,8 +89,14 @@ impl Consensus {
         if let Phase::Stopped(change) = &mut self.phase
             && self.view.absentee(&asker.name).is_some_and(|absent| absent.reason.may_return())
         {
+            change.was_asked_for_copy = true;
             change.note_copying();
         }
+    }
+
+    /// Whether we know, if only from another member, that the ring waits for such a copy.
+    pub fn awaits_copy(&self) -> bool {
+        matches!(&self.phase, Phase::Stopped(change) if change.reports.aid_is_copying)
     }
 
     /// Tells the ring of the deaths that we, or those who have asked us for admission, have proved.

@@ -259,6 +259,7 @@ impl Consensus {
         };
         self.stop(now)?.note_store(Some(memory));
         self.block(blocked);
+        self.stop(now)?.note_copying();
         None
     }
 

@@ -419,7 +419,7 @@ impl<B: Backend> Worker<B> {
             wanted: self.catch_up.snapshot_wanted(consensus),
             has_voted: self.exchange.ready.is_some() && !consensus.is_stopped(),
             is_exchanging: self.delivery.has_handed_in() && self.exchange.is_running(),
-            is_blocked: consensus.blocked().is_some(),
+            is_blocked: consensus.blocked().is_some() || consensus.awaits_copy(),
             epoch: self.backend.try_read().map(|backend| backend.epoch()),
             is_leaving: consensus.is_leaving(),
             now,

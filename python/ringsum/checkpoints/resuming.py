@@ -22,6 +22,7 @@ CARRIER = "~(checkpoint)"
 _FEWEST_VALUES = 1 << 13
 _ROW_BYTES = 16 << 10
 _READ_AHEAD = 4
+_SENDERS = 32
 _WITNESSES = 3
 
 
@@ -122,12 +123,16 @@ class Loading(Stage):
         return self
 
     def _make_plan(self, holders: Mapping[int, str]) -> None:
+        """Several members send, so that no one link or core holds a round up."""
         self.plan, room = [], most_rows(self.member.carrier_size, _ROW_BYTES // 4)
-        for file in self._owed() if self._is_whole(0) or 0 in holders else ():
-            if room and file.number in holders:
-                length = min(file.size - self.done[file.number], room * _ROW_BYTES)
-                self.plan.append((holders[file.number], file.number, length))
-                room -= -(-length // _ROW_BYTES)
+        firsts: dict[str, File] = {}
+        for file in self._owed() if self._is_whole(0) else self._files[:1]:
+            if file.number in holders and len(firsts) < min(room, _SENDERS):
+                firsts.setdefault(holders[file.number], file)
+        for at, (name, file) in enumerate(firsts.items()):
+            length = min(file.size - self.done[file.number], room // (len(firsts) - at) * _ROW_BYTES)
+            self.plan.append((name, file.number, length))
+            room -= -(-length // _ROW_BYTES)
 
     def _planned(self) -> Iterator[tuple[str, int, int, range]]:
         """Each part of the plan, with its rows."""

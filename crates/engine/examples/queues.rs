@@ -15,10 +15,13 @@ use ringsum_plan::model::{BLOCK_VALUES, hop_len};
 use ringsum_plan::{Plan, Schedule, Site};
 
 /// Rates are in bits a second, `burst` is in bytes, and the rest are counts or seconds.
-const DEFAULTS: [(&str, f64); 11] = [
+const DEFAULTS: [(&str, f64); 13] = [
     ("members", 256.0),
     ("rack", 16.0),
+    ("hall", 1e4),
     ("values", 12e6),
+    // If it is given, the model has 32 equal layers of so many columns, as in the goodput benchmark.
+    ("columns", 0.0),
     ("rate", 1e8),
     ("burst", 0.0),
     ("latency", 100e-6),
@@ -39,13 +42,16 @@ struct Model {
 }
 
 impl Model {
-    fn new(values: f64) -> Self {
+    fn new(values: f64, columns: f64) -> Self {
         let side = (0.75 * values / (12.0 * 23.0)).sqrt() / 64.0;
         let layer =
             [(4., 1.), (1., 4.), (3., 1.), (1., 1.), (2., 1.), (1., 1.), (4., 1.), (1., 4.)];
-        let shapes = layer.repeat(12).into_iter().chain([(46., 1.); 2]);
+        let mut shapes = [&layer.repeat(12)[..], &[(46., 1.); 2]].concat();
+        if columns > 0.0 {
+            shapes = vec![(values / 32.0 / columns / 64.0 / side, columns / 64.0 / side); 32];
+        }
         let (mut tiles, mut tensor_of, mut total) = (vec![0], Vec::new(), 0.0);
-        for (tensor, (rows, columns)) in shapes.enumerate() {
+        for (tensor, (rows, columns)) in shapes.into_iter().enumerate() {
             let strips = f64::ceil(rows * side);
             for _ in 0..strips as usize {
                 total += rows * side * columns * side / strips;
@@ -111,6 +117,8 @@ struct Member {
     /// When each direction of its link has sent all that it has.
     out_free: f64,
     in_free: f64,
+    /// For how long each has been busy.
+    busy: [f64; 2],
 }
 
 fn main() {
@@ -120,14 +128,17 @@ fn main() {
         *settings.get_mut(key).expect("a known key") = value.parse().expect("a number");
     }
     let count = |key| settings[key] as usize;
-    let racks =
-        Vec::from_iter((0..count("members")).map(|it| format!("{:04}", it / count("rack"))));
+    let racks = Vec::from_iter(
+        (0..count("members"))
+            .map(|it| format!("{:04}/{:04}", it / count("hall"), it / count("rack"))),
+    );
     let sites = Vec::from_iter(racks.iter().map(|rack| Site::from(rack.as_str())));
-    let (model, slow) = (Model::new(settings["values"]), vec![false; sites.len()]);
+    let (model, slow) =
+        (Model::new(settings["values"], settings["columns"]), vec![false; sites.len()]);
     let mut members = Vec::from_iter((0..sites.len()).map(|rank| {
         let routing = Arc::new(Routing::new(&sites, &slow, rank, Schedule::Auto, &model));
         let run = Run::new(routing, Duration::ZERO);
-        Member { run, busy_threads: 0, out_free: f64::MIN, in_free: f64::MIN }
+        Member { run, busy_threads: 0, out_free: f64::MIN, in_free: f64::MIN, busy: [0.0; 2] }
     }));
 
     let at = |seconds: f64, rank, event| Reverse((Duration::from_secs_f64(seconds), rank, event));
@@ -149,6 +160,7 @@ fn main() {
             Event::AtThePort(frame) => {
                 let takes = frame.bytes as f64 * seconds_per_byte;
                 member.in_free = member.in_free.max(now - takes - burst) + takes;
+                member.busy[1] += takes;
                 longest_queue = longest_queue.max((member.in_free - now) / seconds_per_byte);
                 let arrives = member.in_free.max(now) + settings["latency"];
                 events.push(at(arrives, rank, Event::Arrived(frame)));
@@ -177,6 +189,7 @@ fn main() {
         for (to, frame) in member.run.outgoing.drain(..) {
             let takes = frame.bytes as f64 * seconds_per_byte;
             member.out_free = member.out_free.max(now - burst) + takes;
+            member.busy[0] += takes;
             let event = Event::AtThePort(Frame { from: rank, ..frame });
             events.push(at(member.out_free.max(now), to, event));
         }
@@ -205,5 +218,10 @@ fn main() {
         "{exposed:.3} s, {:.2}x the floor, {chunks} chunks, at most {:.0} kB at a port",
         exposed / floor,
         longest_queue / 1e3
+    );
+    let [out, into] = [0, 1].map(|way| members.iter().map(|it| it.busy[way]).fold(0.0, f64::max));
+    let mean = members.iter().map(|it| it.busy[0]).sum::<f64>() / members.len() as f64;
+    println!(
+        "links were busy for {mean:.3} s on average, and at most {out:.3} out and {into:.3} in"
     );
 }

@@ -62,6 +62,10 @@ pub enum Proposal {
     WriteOff {
         of: Incarnation,
     },
+    /// This member has closed, too late for the view that still lists it.
+    Closed {
+        of: Incarnation,
+    },
     /// This leaver has closed before it had handed all its residual over.
     GaveUp {
         of: Incarnation,
@@ -241,7 +245,16 @@ impl Decision<'_> {
     /// One that must end, or has left, is still told so, should it be alive after all.
     fn reason_of(&self, Absentee { worker, reason, .. }: &Absentee) -> Reason {
         let is_missed = reason.may_return() || *reason == Reason::Died;
-        if is_missed && self.is_said_gone(worker.incarnation) { Reason::Gone } else { *reason }
+        match *reason {
+            _ if is_missed && self.is_said_gone(worker.incarnation) => Reason::Gone,
+            reason => self.unless_closed(worker.incarnation, reason),
+        }
+    }
+
+    fn unless_closed(&self, of: Incarnation, reason: Reason) -> Reason {
+        let is_missed = matches!(reason, Reason::Died | Reason::Silent);
+        let has_closed = is_missed && self.proposals.contains(&Proposal::Closed { of });
+        if has_closed { Reason::Closed } else { reason }
     }
 
     /// Where the ring ends. A round that any reporter committed stands. Otherwise the attempt in
@@ -433,6 +446,17 @@ impl Decision<'_> {
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
+    /// Whether a member only seems to be at a partition, since it reported just before its end. It
+    /// has said nothing of that partition, as one that is alive does.
+    fn fell_silent(&self, rank: usize, reason: Reason) -> bool {
+        let reporters = self.reports.reporters();
+        let mut partitions = self.reports.partitions(|it| reporters.contains(it));
+        reason == Reason::Partitioned
+            && !self.reports.excused.contains_key(&rank)
+            && !self.reports.hearing.contains(rank)
+            && partitions.all(|[_, observer]| observer != rank)
+    }
+
     /// The same workers and residual versions as of `end`, with those evicted among the absent.
     fn successor(&self, end: Position, evicted: &BTreeMap<usize, Reason>) -> View {
         let mut next = self.view.emptied(self.nonce, end);
@@ -450,6 +474,9 @@ impl Decision<'_> {
                 }
                 Some(&reason) => {
                     let norm = self.norm(rank, version, end);
+                    let reason =
+                        if self.fell_silent(rank, reason) { Reason::Silent } else { reason };
+                    let reason = self.unless_closed(worker.incarnation, reason);
                     next.absent.push(Absentee { worker, version, gone, ended: end, reason, norm });
                 }
             }

@@ -192,6 +192,10 @@ impl Ring {
         py.detach(|| self.ring.seen().is_flush())
     }
 
+    fn is_copy_due(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_copy_due())
+    }
+
     fn is_inheriting(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.is_inheriting())
     }

@@ -149,6 +149,11 @@ class Ring:
             self._core.request_owed_round()
 
     @property
+    def is_copy_due(self) -> bool:
+        """Joiners wait for a slice of this worker's state. `catch_up()` may give it sooner."""
+        return self._core.is_copy_due()
+
+    @property
     def is_inheriting(self) -> bool:
         """Whether this worker has a part in a leaver's hand-over that more steps would end."""
         return self._core.is_inheriting()

@@ -330,7 +330,7 @@ class Exchange:
     def next_missed(self) -> Outcome | None:
         """What the others did next, or None if this worker has caught up with them."""
         self.abandon()
-        if not self.ring.behind and self.ring.name in self.ring.members:
+        if self.ring.name in self.ring.members and not (self.ring.behind or self.ring.is_copy_due):
             return None
         return self._persist(lambda: next(self.ring.catch_up(refusals=True), None))
 

@@ -445,6 +445,11 @@ impl<B: Backend> Worker<B> {
             + u64::from(self.consensus.is_sitting_out(now))
     }
 
+    /// Whether joiners wait for a slice of the state, which only a call can copy.
+    pub fn is_copy_due(&self) -> bool {
+        self.snapshots.machine.is_copy_due()
+    }
+
     /// Whether we are a member, and have all that the ring has committed.
     pub fn is_caught_up(&self) -> bool {
         self.catch_up.is_caught_up(&self.consensus)

@@ -166,6 +166,11 @@ impl Ring {
         self.node.state.lock().worker.write_offs().cloned().collect()
     }
 
+    /// See [`Worker::is_copy_due`].
+    pub fn is_copy_due(&self) -> bool {
+        self.node.state.lock().worker.is_copy_due()
+    }
+
     /// See [`Worker::is_inheriting`].
     pub fn is_inheriting(&self) -> bool {
         self.node.state.lock().worker.is_inheriting()

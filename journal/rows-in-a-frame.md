@@ -43,4 +43,7 @@ the test that should have needed it could not fill the old bound, since the wind
 Sparse tables are at 2.0 and 2.2 times DDP, from about 50. **The resume misses its goal by about four times**, and no code went: the stage is the same, in 33 rounds. Its checkpoint now also has the owed sum, and so 768 MB.
 
 On a busy machine, one worker's resume took these core-seconds: 2.0 in the rounds, 0.6 to write the tensors, and 0.6 to check, copy and hash the owed sum. The rounds took 3.8 s by the clock.
-A round is half a file, so one member sends while the others wait, and then all unpack while the wire is idle. Next we would share a round among all holders, and write rows straight from the frames to the tensors.
+A round was half a file, so one member sent while the others waited. Now up to 32 members share each round. From the first read to the start of training, three runs in turn on four busy cores took 4.3, 4.5 and 4.3 s, against 4.7, 6.0 and 5.8.
+
+**The goal is still missed.** A worker spends 2.5 core-seconds, of which 1.4 are the kernel's, on fresh pages and loopback. So with one core each, no order of the rounds reaches 1.2 s. Neither keeping `malloc`'s memory nor its huge pages helped.
+What is left is to write rows straight from the frames to the tensors.

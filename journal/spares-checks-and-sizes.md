@@ -25,12 +25,16 @@ These are three runs of `python -m benchmarks.hosts cold-spare warm-spare`. Four
 |---|--:|--:|
 | cold | 10.8, 12.5, 12.1 | 7, 8, 7 |
 | warm | 7.4, 7.7, 7.3 | 4, 4, 4 |
+| ... and a small ring may hurry its copy for one joiner | 7.0, 7.9, 7.3 | 4, 4, 4 |
+| ... and a `Job` calls its ring when a copy is due | 6.0, 5.3, 4.9 | 3, 3, 3 |
 
-The goal was three steps, so it is missed. That script starts in a few seconds, and a real one gains its whole start-up. I did not trace the four steps.
+The four steps were one to vote for a copy, one at whose end the slices were copied, one to be admitted, and one to be dealt batches. A ring hurried only for eight joiners, and now does for one in 32 members, if the state is small.
+That alone gained nothing, since a `Job` that was level made no call before its last backward pass. The three steps that are left are each an agreement. That script starts in a few seconds, and a real one also gains its whole start-up.
 Before either, a host that was killed keeps its seat for 11 s, which is `--lost-after`. `drain --now` of a host whose worker is frozen took 1.3 to 1.6 s.
 
 **Not built: following the steps.** A warm spare still copies the state, which takes 12 s, or eight steps, in the reference job. To count within
 three steps there, it must copy and replay before it has a name, and then join under one with its state kept. That is a change to the protocol.
+And such a spare would receive every result and apply every update, so it would be a worker whose accelerator idles. With `batches_per_step`, one more worker covers a loss in no steps at all.
 
 ## Health checks
 
@@ -43,7 +47,7 @@ so an agent holds that word back until its check is over.
 ## Resizing
 
 The order is one number in the roster. Seats are numbered, so shrinking removes the last ones, and ranks stay dense. A `Job` pauses when
-half its workers are signalled together, since that looks like the end of an allocation. So under half leave in each wave: 8 go to 2 by 3, 2 and 1.
+half its workers are signalled together, since that looks like the end of an allocation. So under half leave in each wave: 8 go to 2 by 3, 2 and 1. One of two is half, so that last change is a pause and a restart.
 
 `WORLD_SIZE` stays as the generation began. A script whose settings depend on it would otherwise be refused when it joined.
 

@@ -130,7 +130,9 @@ class Loading(Stage):
             if file.number in holders and len(firsts) < min(room, _SENDERS):
                 firsts.setdefault(holders[file.number], file)
         for at, (name, file) in enumerate(firsts.items()):
-            length = min(file.size - self.done[file.number], room // (len(firsts) - at) * _ROW_BYTES)
+            length = min(
+                file.size - self.done[file.number], room // (len(firsts) - at) * _ROW_BYTES
+            )
             self.plan.append((name, file.number, length))
             room -= -(-length // _ROW_BYTES)
 

@@ -2,7 +2,8 @@
 
 It gathers their gradients in shared memory, scatters the averages, and meets before each
 collective. The floor of the first two is a plain copy of as many bytes, by all processes at once.
-Times are the slowest process's median. Memory is the replica's, without weights and gradients.
+Those are CPU times, and all are the slowest process's median. Memory is the replica's, without
+weights and gradients.
 """
 
 import json
@@ -12,12 +13,13 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from functools import partial
 
 import psutil
 import typer
 from ringsum.lab import Fleet
 
-WARM_UP, REPLICAS, MEETINGS = 3, 2, 500
+WARM_UP, REPLICAS, MEETINGS = 2, 2, 200
 
 
 def measure(dp: int, tp: int, width: int, layers: int, steps: int, folder: str) -> None:
@@ -51,14 +53,14 @@ def measure(dp: int, tp: int, width: int, layers: int, steps: int, folder: str) 
             parallel.parallelize_module(both, mesh["tp"], plan)
         return both
 
-    def together(work, times: int) -> float:
+    def together(work, times: int, clock=time.perf_counter) -> float:
         seconds = []
         for _ in range(5):
             dist.barrier()
-            began = time.perf_counter()
+            began = clock()
             for _ in range(times):
                 work()
-            seconds.append((time.perf_counter() - began) / times)
+            seconds.append((clock() - began) / times)
         return statistics.median(seconds)
 
     def update() -> None:
@@ -69,12 +71,13 @@ def measure(dp: int, tp: int, width: int, layers: int, steps: int, folder: str) 
             own = sum(each.to_local().nbytes for each in model.parameters())
             found["memory"] = psutil.Process().memory_full_info().pss - before - 2 * own
             source, target = torch.ones(own // 4), torch.ones(own // 4)
-            found["floor"] = together(lambda: copy(source, target), 1)
-            found["a meeting"] = together(lambda: meet(job._replica._passes, "a trial"), MEETINGS)
+            found["floor"] = together(lambda: copy(source, target), 1, time.thread_time)
+            for way in job._replica.processes.meet, job._replica.processes.gather:
+                found[way.__name__ + " us"] = 1e6 * together(partial(way, "a trial", 0), MEETINGS)
 
-    spent, history, found, meet = Counter(), [], {}, Passes.meet
+    spent, history, found = Counter(), [], {}
     Summing._add_in_turn = timed(Summing._add_in_turn, "gather")
-    gradients.copy, Passes.meet = timed(copy, "scatter"), timed(meet, "meet")
+    gradients.copy, Passes.meet = timed(copy, "scatter"), timed(Passes.meet, "meet")
     dist.init_process_group("gloo")
     mesh = init_device_mesh("cpu", (dp, tp), mesh_dim_names=("dp", "tp"))
     torch.optim.SGD(nn.Linear(1, 1).parameters()).step()  # It imports much.
@@ -109,14 +112,15 @@ def run(dp: int, tp: int, *sizes: int) -> list[dict[str, float]]:
     return found
 
 
-def main(meshes: str = "8x1,4x2,1x8", width: int = 1024, layers: int = 8, steps: int = 6) -> None:
-    print("| mesh | values | gather ms | scatter ms | floor ms | meetings | us each | B a value |")
+def main(meshes: str = "8x1,4x2,1x8", width: int = 1024, layers: int = 4, steps: int = 3) -> None:
+    columns = "mesh", "values", "gather ms", "scatter ms", "floor ms", "meetings", "us each"
+    print(f"| {' | '.join(columns)} | us by sockets | bytes a value |")
     for mesh in meshes.split(","):
         found = run(*map(int, mesh.split("x")), width, layers, steps)
         most = {key: max(each[key] for each in found) for key in found[0]}
         memory = sum(each["memory"] for each in found) / REPLICAS / most["values"]
         figures = [most["values"], *(1e3 * most[key] for key in ("gather", "scatter", "floor"))]
-        figures += [most["meet calls"], 1e6 * most["a meeting"], memory]
+        figures += [most["meet calls"], most["meet us"], most["gather us"], memory]
         print(f"| {mesh} | {' | '.join(f'{x:.3g}' for x in figures)} |", flush=True)
 
 

@@ -128,7 +128,8 @@ class _Decision:
         answered = {agent for agent, report in self.reports.items() if report.roll == roster.roll}
         silent, limit = self.present - answered, self.terms.lost_after + self.sight.period
         if silent and len(silent) != roster.awaited:
-            roster.awaited = len(silent)
+            if self.sight.since_roll > 2 * self.sight.period:  # All read each new roster.
+                roster.awaited = len(silent)
         elif silent and self.sight.since_roll > limit:
             roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent

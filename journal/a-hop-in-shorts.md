@@ -57,6 +57,8 @@ That is a quarter less error, and I did not build it. I estimate that a vector r
 
 ## What is left
 
+[The next attempt](the-codec-against-its-roofline.md) took up the first and third of these.
+
 By my count a hop with one child takes about 110 vector operations for 16 values, as many as 366eaa30's, so tuning alone cannot reach 0.6.
 
 - AVX2 runs each vector as two registers, and spills in the passes that pay and book. Those take a third of its time. Half a row at a time would fit.

@@ -135,7 +135,7 @@ The source is a row of *phases*, each a loop whose turns are independent and lie
 **What has run.** `cargo test -p ringsum-gpu` draws shapes, grids, zeros, types and sizes for four members and four steps. It compares messages, both accounts, checksums, measures, sketches and sums.
 It passed on 1,500 seeds at the first try, which we distrusted, so we planted seven bugs. It caught six. The seventh was in the rule for a noisy input, which the test now draws, and then caught too.
 NVRTC 13.2 compiles it for sm_90 with 80 and 64 registers, and 76 bytes of spills. `crates/gpu/examples/cuda.rs` runs the same check on a real GPU, and times the kernel.
-**It has not run on a GPU**, and is not tuned.
+**It has not run on a GPU**, since seven requests got none, and is not tuned.
 
 **What a worker still lacks** is the first two rows of the table above this section: the streams, the pinned buffers, the cache of the accounts, and the hooks in PyTorch and in replicas.
 They are about 3,000 lines, 350 of them Python, and we did not want to restore them before the kernel had run on a GPU. A tile's report has 6 KB, which must shrink before it crosses a bus.

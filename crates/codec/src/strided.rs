@@ -1,6 +1,6 @@
 //! The rows of a tile where they lie in a buffer, with their bounds checked once.
 //!
-//! A check for each row took a tenth of the instructions of the passes that use these.
+//! A check for each row took about 5% of the instructions of the passes that use these.
 
 use std::marker::PhantomData;
 
@@ -55,10 +55,10 @@ impl<'a, const N: usize> Strided<&'a mut [u8], N> {
         Self::within(bytes, window)
     }
 
-    /// Writes vector `i` of a row, past the cache if all rows start on a line.
+    /// Writes vector `i` of a row, past the cache if the row starts on a line.
     #[inline(always)]
     pub fn stream<V: Vector>(&mut self, row: usize, i: usize, vector: V) {
-        let is_aligned = (self.first.addr() | self.stride).is_multiple_of(align_of::<Line>());
+        let is_aligned = self.address(row).addr().is_multiple_of(align_of::<Line>());
         // SAFETY: we have the buffer to ourselves, and a line's alignment has just been checked.
         unsafe {
             match is_aligned {

@@ -34,7 +34,7 @@ Three runs in turn with 366eaa30: medians, and the worst in brackets. The first 
 | its memory, bytes a value | 14.6 | | 14.7 |
 
 We did not run the build before this work with that command, so **no gain through `Job` is shown**. With all 32 virtual cores busy, `Job` is 2.5 ns a value behind 366eaa30, and the codec on 16 threads only 0.6. We have not found the rest.
-Decoding did not get faster: it went from 0.46 to 0.53, and at 1,800 columns from 0.57 to 0.69. In the second case we had stopped streaming the rows that do start on a cache line. That is undone, and was not timed again.
+In those runs decoding was slower than before: 0.53 for 0.46, and at 1,800 columns 0.69 for 0.57. It had spread a row's stores among its arithmetic, and streamed no row unless all were aligned. Both are undone, and the table is from before that.
 
 ## What each change gains
 

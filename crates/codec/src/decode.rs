@@ -15,7 +15,6 @@ use crate::message::Reader;
 use crate::offload::{Deliver, Device};
 use crate::simd::{self, Kernel, Level, Vector, inlined};
 use crate::sketch::Sketches;
-use crate::strided::Strided;
 use crate::tile::Sizes;
 use crate::tiling::{ACROSS, Tiling};
 
@@ -97,18 +96,7 @@ impl Kernel for Tiles<'_, '_> {
 #[inline(always)]
 fn deliver<V: Vector>(frame: Frame, sizes: &Sizes<V>, shorts: &Gathered, sink: &mut Sink) -> f64 {
     let mut sent = sizes.expand();
-    if frame.is_usual && sink.dtype == Float32 && !sink.bytes.is_empty() {
-        let mut sums = Strided::<_, ACROSS>::new_mut(sink.bytes, frame.window);
-        let factor = V::splat(sink.factor);
-        for row in 0..frame.height() {
-            sent.row(
-                (frame, row),
-                shorts,
-                inlined!(|i, it: V| sums.stream(row, i, it.mul(factor))),
-            );
-        }
-        return sent.energy();
-    }
+    // A row's stores come together: spread among its arithmetic, they took longer in a wide matrix.
     for row in 0..frame.height() {
         let mut sums = [V::splat(0.0); ACROSS];
         sent.row((frame, row), shorts, inlined!(|i: usize, it| sums[i] = it));

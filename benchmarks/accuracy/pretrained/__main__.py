@@ -22,8 +22,9 @@ def main() -> None:
     study = replace(
         study, rate=options.rate or study.rate, steps=options.steps or study.steps, corpus=corpus
     )
+    compressed = replace(study, codec=codec, tuning=options.tuning)
     wanted = [
-        replace(study, seed=seed, arm=arm, codec=codec if arm == COMPRESSED else "")
+        replace(compressed if arm == COMPRESSED else study, seed=seed, arm=arm)
         for seed in options.seeds
         for arm in options.arms
     ]
@@ -53,6 +54,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument("--rate", type=float, help="instead of the study's own")
     parser.add_argument("--steps", type=int, help="the same")
+    parser.add_argument("--tuning", default="", help="the codec's settings, such as shrink=0")
     parser.add_argument(
         "--minutes", type=float, help="end by then, and drop the runs under way; 0 only reports"
     )

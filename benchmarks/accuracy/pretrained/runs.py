@@ -7,6 +7,7 @@ from pathlib import Path
 FLOAT32, FILTERED, COMPRESSED = ARMS = ("float32", "filtered", "16x")
 # Rates were chosen on seeds below 100.
 SEEDS = (101, 102, 103, 104, 105)
+UTTERANCES_IN_A_STEP = 32
 
 
 @dataclass(frozen=True)
@@ -19,13 +20,17 @@ class Run:
     rate: float
     steps: int = 300
     members: int = 32
-    """Each has one utterance in a step."""
+    """The workers that share a step's utterances at 16x."""
+    has_buckets: bool = False
+    """A step's utterances are of like duration, so steps differ in size about fivefold."""
     arm: str = FLOAT32
     seed: int = 0
     corpus: str = ""
     """A digest of the transcripts."""
     codec: str = ""
     """A digest of the codec's behaviour, if the arm uses it."""
+    tuning: str = ""
+    """The codec's settings in that arm, as `key=value` with commas between them."""
     revision: int = 1
     """Raise this with any other change that moves results: to the worker, or to `Job`'s update."""
 
@@ -49,6 +54,7 @@ class Result:
 
 WAV2VEC2, WHISPER = "facebook/wav2vec2-base-960h", "openai/whisper-base"
 STUDIES = {
+    "whisper-buckets": Run(WHISPER, 2, 2e-4, members=8, has_buckets=True),
     "whisper-top": Run(WHISPER, 2, 2e-4),
     # The rates below have yet to be tuned.
     "wav2vec2-top": Run(WAV2VEC2, 2, 5e-4, steps=600),

@@ -1,6 +1,8 @@
 """One worker of a run: an ordinary script for `Job`."""
 
 import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from itertools import count, groupby, islice
 from typing import Any
 
@@ -14,13 +16,15 @@ from ..leads import Filtered
 from .prepared import Prepared, autocast, device
 from .recognizers import Utterance
 from .recordings import is_held_out, spell
-from .runs import COMPRESSED, FILTERED, Result, Run
+from .runs import COMPRESSED, FILTERED, UTTERANCES_IN_A_STEP, Result, Run
 
 WARM_UP = 0.1
 CLIP_NORM = 1.0
 # With copies of the last frame. Each length costs each worker 15 MB of compiled kernels.
 FRAMES_PADDED_TO = 64
 MOST_IN_A_PASS = 8
+# In frames. Longer utterances are too few to fill steps of their own.
+LAST_BUCKET = 320
 
 
 class Holdback:
@@ -41,6 +45,15 @@ class Holdback:
                 held.add_(change, alpha=weight)
 
 
+def in_buckets(places: Iterator[int], bucket: Callable[[int], int]) -> Iterator[int]:
+    """Each place waits until its bucket fills a step, as with Lhotse's dynamic buckets."""
+    waiting = defaultdict(list)
+    for at in places:
+        waiting[bucket(at)].append(at)
+        if len(waiting[bucket(at)]) == UTTERANCES_IN_A_STEP:
+            yield from waiting.pop(bucket(at))
+
+
 def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
     """The result has this worker's `core_seconds`, and the writer of the log's `compression`."""
     torch.set_num_threads(1)
@@ -56,6 +69,8 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
         if "ringsum" in record:
             sent.append(record["ringsum"]["bytes_sent"])
 
+    if run.tuning:
+        place["tuning"] = dict(each.split("=") for each in run.tuning.split(","))
     job = Job(
         model,
         optimizer,
@@ -70,7 +85,10 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
         """All passes over the data are one epoch, so that every step is full."""
         rng = np.random.default_rng(seed)
         endless = (int(at) for _ in count() for at in rng.permutation(seen))
-        return [[*islice(endless, run.members // workers)] for _ in range(run.steps * workers)]
+        if run.has_buckets:
+            endless = in_buckets(endless, lambda at: min(length(at), LAST_BUCKET))
+        size = UTTERANCES_IN_A_STEP // workers
+        return [[*islice(endless, size)] for _ in range(run.steps * workers)]
 
     def length(at: int) -> int:
         return -(-len(utterances[at].frames) // FRAMES_PADDED_TO) * FRAMES_PADDED_TO

@@ -1,0 +1,1 @@
+"""Models of up to 300e6 values, whose members and codec are simulated on one device."""

@@ -1,0 +1,26 @@
+"""Real members, in the place of a simulated `Star`."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+
+import torch
+from ringsum.core.widths import TRAINING_TUNING
+from torch import Tensor
+
+from ..members import Members
+from .star import MEMBERS
+
+
+class Ring:
+    def __init__(self, like: Sequence[Tensor], seed: int, stack: ExitStack) -> None:
+        shapes = {f"{at:03}": tuple(each.shape) for at, each in enumerate(like)}
+        members = Members(shapes, MEMBERS, job=f"seed-{seed}", tuning=TRAINING_TUNING)
+        self._members, self._like = stack.enter_context(members), like
+
+    def hand_in(self, member: int, gradients: Sequence[Tensor]) -> None:
+        row = torch.from_numpy(self._members.gradients[member])
+        torch.cat([each.flatten().cpu() for each in gradients], out=row)
+
+    def sum(self) -> list[Tensor]:
+        parts = torch.from_numpy(self._members.sum()).split([*map(Tensor.numel, self._like)])
+        return [part.view_as(it).to(it) for part, it in zip(parts, self._like, strict=True)]

@@ -10,7 +10,7 @@ SHAPE, STEPS = (128, 256), 160
 
 
 def gradients(rng, lasting, spread, step):
-    """Of low rank, with unlike rows and columns, a lasting part, steps 8-fold apart, and a spike."""
+    """Of low rank, with unlike lines, a lasting part, steps 8-fold apart, and a spike."""
     size = 30 if step == 120 else 2 ** rng.integers(4)
     fresh = rng.normal(size=(MEMBERS, SHAPE[0], 4)) @ rng.normal(size=(MEMBERS, 4, SHAPE[1]))
     return (size * spread * (lasting + fresh / 2)).astype("f4")

@@ -240,11 +240,6 @@ TASKS: dict[str, Task] = {
 }
 
 
-def utterances() -> tuple[np.ndarray, np.ndarray]:
-    """The frames and units of the speech tasks' training rows."""
-    return _speech(held_out=False)
-
-
 def _save(path: Path, array: np.ndarray) -> None:
     with corpora.atomically(path) as file:
         np.save(file, array)

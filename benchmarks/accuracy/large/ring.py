@@ -1,6 +1,6 @@
 """Real members, in the place of a simulated `Star`."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 
 import torch
@@ -12,9 +12,11 @@ from .star import MEMBERS
 
 
 class Ring:
-    def __init__(self, like: Sequence[Tensor], seed: int, stack: ExitStack) -> None:
+    def __init__(
+        self, like: Sequence[Tensor], seed: int, stack: ExitStack, tuning: Mapping[str, float]
+    ) -> None:
         shapes = {f"{at:03}": tuple(each.shape) for at, each in enumerate(like)}
-        members = Members(shapes, MEMBERS, job=f"seed-{seed}", tuning=TRAINING_TUNING)
+        members = Members(shapes, MEMBERS, job=f"seed-{seed}", tuning={**TRAINING_TUNING, **tuning})
         self._members, self._like = stack.enter_context(members), like
 
     def hand_in(self, member: int, gradients: Sequence[Tensor]) -> None:

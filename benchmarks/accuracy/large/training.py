@@ -60,7 +60,7 @@ def train(run: Run, deadline: float, stack: ExitStack) -> Result:
         # Imported here, since nothing else needs ringsum.
         from .ring import Ring
 
-        star = Ring(parameters, run.seed, stack)
+        star = Ring(parameters, run.seed, stack, tuning={})
     held_out, seen = (each.to(device) for each in _batches(run))
     errors = torch.zeros(run.steps, device=device)
 

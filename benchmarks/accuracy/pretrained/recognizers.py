@@ -72,13 +72,14 @@ class WhisperTop(nn.Module):
         ]
         wanted = [[*row, end] + [self.IGNORED] * (length - 1 - len(row)) for row in said]
         states = self._decode(heard, given).last_hidden_state[:, -length:].flatten(0, 1)
-        summed = cross_entropy(
-            self._scores(states).float(),
-            torch.tensor(wanted, device=heard.device).flatten(),
-            ignore_index=self.IGNORED,
-            reduction="sum",
-        )
-        return summed, sum(len(row) + 1 for row in said)
+        targets = torch.tensor(wanted, device=heard.device).flatten()
+        # Half of all places are padding, and scores are the costliest part.
+        count = sum(len(row) + 1 for row in said)
+        places = (targets == self.IGNORED).argsort(stable=True)
+        places = places[: count + -count % self.TOKENS_PADDED_TO]
+        scores = self._scores(states[places]).float()
+        summed = cross_entropy(scores, targets[places], ignore_index=self.IGNORED, reduction="sum")
+        return summed, count
 
     def transcribe(self, batch: list[Utterance]) -> list[str]:
         heard, end = self._encode(batch), self.tokenizer.eos_token_id

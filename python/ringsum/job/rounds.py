@@ -130,7 +130,7 @@ class Rounds:
             own |= {"desk": self._requests.desk, "repeats_work": True}
             if options.get("record") is None and not os.getenv("RINGSUM_RECORD"):
                 own["record"] = f"{self._checkpoints.folder.location}/"
-            if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
+            if (replica.is_alone and not replica.seat) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
             joining = sizes, quorum_timeout, {**options, **own, "when_stuck": self._survive}
@@ -379,6 +379,10 @@ class Rounds:
             self._ends_for_all = self._ending is not None
             ending = {FINAL: "finished", PAUSED: "paused"}.get(self._ending or "")
             self._requests.answer_saved(saved, self._checkpoints.folder.location, ending)
+        if why := self._checkpoints.failure:
+            self._requests.answer_failing(why)
+        figures = self._machine.training.figures | {"saved_at": self._checkpoints.saved_at}
+        self._requests.desk.post(figures)
         if not self._checkpoints.holds_training:
             if self._machine.is_done:
                 self._checkpoints.want(FINAL)

@@ -100,6 +100,8 @@ class Training:
         """The one that the script's loss is working on."""
         self.update: Update | None = None
         """While the script's update runs."""
+        self.figures: dict[str, float] = {}
+        """Of the last step's first turn, for the status."""
         summed = {*recipe.parameters.values()}
         self._unsummed = {
             parameter: name
@@ -460,10 +462,9 @@ class Training:
         for parameter in self._not_summed:
             parameter.grad = None
         exchange.set_gradients(averages)
-        self.halves.join()
-        for parameter in self._recipe.parameters.values() if late_weight else ():
-            if parameter.grad is not None:
-                private.local(parameter.grad).mul_((divisor or 1.0) / weight)
+        if self.halves or late_weight:
+            factor = (divisor or 1.0) / weight if late_weight else 1.0
+            self.halves.join(self._recipe.parameters.values(), factor)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
         loss = total / (weight or 1.0)  # As the ring has divided the gradients.
@@ -482,6 +483,8 @@ class Training:
         course.has_updated = True
         if not course.turn and course.total_weight is not None:
             course.total_weight += weight
+        if not course.turn:
+            self.figures = {"loss": loss, "batches": len(counted), "weight": weight}
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}

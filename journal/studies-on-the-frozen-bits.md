@@ -19,3 +19,6 @@ This was committed before any compressed run had ended. Every run is of ee6adfe1
 | 9 | the gap by size, with simulated members | 101 and up | | 1 |
 
 Seeds below 100 are for tuning and for finding causes.
+
+**Added after four seeds of the first study**, which gave +0.27%. On seed 1, the training loss at 16x is that of float32 at about 0.82 of the rate, and float32's curve gives +0.27% there.
+If that is the cause, 16x at 1.2 times the rate should end level with float32 at its best. Seeds 101 to 105 test that.

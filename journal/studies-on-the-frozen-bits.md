@@ -22,3 +22,5 @@ Seeds below 100 are for tuning and for finding causes.
 
 **Added after four seeds of the first study**, which gave +0.27%. On seed 1, the training loss at 16x is that of float32 at about 0.82 of the rate, and float32's curve gives +0.27% there.
 If that is the cause, 16x at 1.2 times the rate should end level with float32 at its best. Seeds 101 to 105 test that.
+To pay for that, seeds 106 to 110 were dropped, with no result seen. So was all of `make accuracy` after three runs, once a run on 256 members had cost 25 core-minutes.
+At 0.7 of the rate the speech tasks take seeds 401 to 405 for both builds, since this machine's float32 does not repeat the older runs' loss. On text it does.

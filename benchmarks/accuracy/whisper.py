@@ -28,7 +28,7 @@ class Course:
     values: int = 0
     losses: dict[int, float] = field(default_factory=dict)
     compressions: dict[int, float] = field(default_factory=dict)
-    """At least so much, by the bytes of the log's writer, in each step but its first."""
+    """By the bytes of the log's writer, in each step but its first."""
     held_out: list[tuple[float, float]] = field(default_factory=list)
     """Each evaluation's loss and word error rate."""
     _sent: dict[str, tuple[int, int]] = field(default_factory=dict)
@@ -47,13 +47,13 @@ class Course:
             self._sent.pop(writer, None)  # It is a new process.
         elif found := re.match(r"step \d+: (\d+) errors in (\d+) words, loss (\S+)", line):
             self.held_out.append((float(found[3]), int(found[1]) / int(found[2])))
-        elif found := re.match(r"step (\d+): loss (\S+), (\d+) workers, (\d+) bytes", line):
-            step, workers, sent = int(found[1]), int(found[3]), int(found[4])
+        elif found := re.match(r"step (\d+): loss (\S+), (\d+) workers, (\d+) late, (\d+) ", line):
+            step, workers, late, sent = (int(found[at]) for at in (1, 3, 4, 5))
             last, before = self._sent.get(writer, (None, 0))
             self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
             if last == step - 1:
                 # A late member is not among the step's workers, but it is still in the ring.
-                members = max(workers, WORKERS - 1)
+                members = min(workers + late, WORKERS)
                 float32_bytes = 2 * (members - 1) / members * 4 * self.values
                 self.compressions[step] = float32_bytes / (sent - before)
 

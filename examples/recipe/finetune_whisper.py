@@ -115,7 +115,7 @@ def kill_rank_1_once():
 
 def show(record):
     if figures := record.get("ringsum"):
-        sent = f"{figures['workers']} workers, {figures['bytes_sent']} bytes sent"
+        sent = "{workers} workers, {late} late, {bytes_sent} bytes sent".format(**figures)
         print(f"step {record['step']}: loss {record['loss']:.4f}, {sent}", flush=True)
     if totals := record.get("valid"):
         errors = f"{totals['errors']} errors in {totals['words']} words"

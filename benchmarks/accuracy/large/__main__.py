@@ -15,10 +15,10 @@ import torch
 from .training import FLOAT32, REAL, SIMULATED, Result, Run, train
 
 SIZES = {
-    "0.2e6": Run(64, 3, 1e-2, steps=600, length=64, sequences=2),
-    "0.9e6": Run(128, 4, 4e-3, steps=600, length=64, sequences=2),
-    "3e6": Run(256, 4, 2e-3, steps=600, length=64, sequences=2),
-    "13e6": Run(512, 4, 1e-3, steps=600, length=64, sequences=2),
+    "0.2e6": Run(64, 3, 5e-3, steps=600, length=64, sequences=2),
+    "0.9e6": Run(128, 4, 2e-3, steps=600, length=64, sequences=2),
+    "3e6": Run(256, 4, 1e-3, steps=600, length=64, sequences=2),
+    "13e6": Run(512, 4, 5e-4, steps=600, length=64, sequences=2),
     # These want a GPU, and need only PyTorch there.
     "100e6": Run(1024, 8, 6e-4, steps=600, length=128, sequences=32),
     "300e6": Run(1024, 24, 4e-4, steps=600, length=128, sequences=32),
@@ -42,13 +42,16 @@ def main() -> None:
         return load(options.results)[run]
 
     def tuned(run: Run) -> Run:
-        tried = [replace(run, rate=share * run.rate, seed=TUNING_SEED) for share in (0.5, 1, 2)]
-        return min(tried, key=lambda it: result(it).loss) if options.tune else run
+        """At a rate that is better for float32 than half of it, and than twice it."""
+        tried = [replace(run, rate=share * run.rate, seed=TUNING_SEED) for share in (1, 0.5, 2)]
+        best = min(tried, key=lambda it: result(it).loss)
+        return best if best.rate == run.rate else tuned(best)
 
     try:
         for seed in options.seeds:
             for size in options.sizes:
-                result(exact := replace(tuned(SIZES[size]), seed=seed))
+                run = tuned(SIZES[size]) if options.tune else SIZES[size]
+                result(exact := replace(run, seed=seed))
                 result(replace(exact, sums=options.sums))
     except TimeoutError:
         print("The time is over. The run under way is dropped.")
@@ -84,7 +87,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument(
         "--sums", choices=(SIMULATED, REAL), default=SIMULATED, help="real ones are faster on a CPU"
     )
-    parser.add_argument("--tune", action="store_true", help="take float32's best of three rates")
+    parser.add_argument("--tune", action="store_true", help="first find float32's best rate")
     parser.add_argument("--minutes", type=float, default=math.inf, help="end by then")
     parser.add_argument("--results", type=Path, default=Path(__file__).with_name("results.jsonl"))
     return parser.parse_args()

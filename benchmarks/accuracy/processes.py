@@ -62,7 +62,9 @@ def run_workers(
             raise SystemExit(f"a worker has failed in {train}") from None
         finally:
             for process in processes:
-                process.kill()
+                # The fork server reaps a worker that has ended, so its id may be another's by now.
+                if process.is_alive():
+                    process.kill()
                 process.join()
     return results
 

@@ -138,7 +138,7 @@ whisper: everything
 recipe-gate: build/recipe/data/valid.jsonl
 	$(PYTHON) -m benchmarks.recipe build/recipe/gate-$$(git describe --always --dirty) $(OPTIONS)
 
-# Takes hours, and resumes if stopped. docs/accuracy.md lists the values of STUDY.
+# Takes hours, and resumes if stopped. benchmarks/accuracy/studies.py has the values of STUDY.
 # BLAS gets one thread because the benchmark has its own.
 accuracy: STUDY ?= gate
 accuracy: everything
@@ -152,8 +152,8 @@ job-accuracy: everything
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy.jobs $$(git describe --always --exclude '*') $(OPTIONS)
 
 # Downloads a recognizer, and adds the runs that the committed results lack. It uses a GPU if there
-# is one. docs/accuracy.md lists the values of STUDY. `OPTIONS="--minutes 0"` only prints the table.
-pretrained: STUDY ?= whisper-top
+# is one. Its runs.py lists the values of STUDY. `OPTIONS="--minutes 0"` only prints the table.
+pretrained: STUDY ?= whisper-buckets
 pretrained: everything
 	scripts/install-debian $(SPEECH_PACKAGES) fillets-ng-data fillets-ng-data-cs fillets-ng-data-nl
 	$(PYTHON) -m pytest -q -m long tests/accuracy

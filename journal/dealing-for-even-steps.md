@@ -76,7 +76,7 @@ The first version did not time a step's last backward pass. One slow first pass,
 
 All three miss their goals. The benchmark's costs were written after the deal's emphases, and are of the same three kinds. `uneven-by-items` is one that the default serves less well.
 
-**Accuracy.** `python -m benchmarks.accuracy.jobs.dealing`: the small speech model on bucketed utterances, at 16x, over five seeds. It predicts acoustic units, and is no CTC recognizer. The deadline runs on a simulated clock.
+**Accuracy.** [A CTC recognizer](studies-on-the-frozen-bits.md#ways-to-deal-batches) has since replaced this study. `benchmarks.accuracy.jobs.dealing` at ee6adfe1: the small speech model on bucketed utterances, at 16x, over five seeds. It predicts acoustic units, and is no CTC recognizer. The deadline runs on a simulated clock.
 
 | | loss above float32's, on the same batches |
 |---|--:|

@@ -2,6 +2,7 @@
 
 Our evidence on error rates came from synthetic voices, and a first try with whisper-tiny had 249 test words. `make pretrained` is the study that is to replace it.
 `make pretrained OPTIONS="--minutes 0"` prints what it has found so far.
+The results below are of an earlier codec. [Those of the frozen bits](studies-on-the-frozen-bits.md#a-pretrained-recognizer) have duration buckets.
 
 ## The data
 

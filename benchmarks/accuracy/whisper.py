@@ -28,7 +28,7 @@ class Course:
     values: int = 0
     losses: dict[int, float] = field(default_factory=dict)
     compressions: dict[int, float] = field(default_factory=dict)
-    """By the bytes of the log's writer, in each step but its first."""
+    """At least so much, by the bytes of the log's writer, in each step but its first."""
     held_out: list[tuple[float, float]] = field(default_factory=list)
     """Each evaluation's loss and word error rate."""
     _sent: dict[str, tuple[int, int]] = field(default_factory=dict)
@@ -52,8 +52,8 @@ class Course:
             last, before = self._sent.get(writer, (None, 0))
             self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
             if last == step - 1:
-                # A late member is not among the step's workers, but it is still in the ring.
-                members = min(workers + late, WORKERS)
+                # The log does not count members that only relay. At most one is away at a time.
+                members = min(max(workers + late, WORKERS - 1), WORKERS)
                 float32_bytes = 2 * (members - 1) / members * 4 * self.values
                 self.compressions[step] = float32_bytes / (sent - before)
 

@@ -13,8 +13,8 @@ from .runs import FLOAT32, Result, Run
 from .table import table
 from .tasks import TASKS
 
-# The rates and the codec's constants were chosen on seeds below 300.
-SEEDS = [301, 302, 303, 304, 305]
+# The rates and the codec's rule were chosen on seeds below 400.
+SEEDS = [401, 402, 403, 404, 405]
 ON_A_CPU = [name for name in TASKS if not name.startswith("large")]
 
 

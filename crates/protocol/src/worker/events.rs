@@ -150,6 +150,7 @@ impl<B: Backend> Worker<B> {
         request: Request,
         now: Duration,
     ) -> Result<Response, u64> {
+        self.consensus.note_copying(&from);
         let (Request::Offer { wish, .. }, false) = (request, self.settings.shares_model) else {
             self.outbox.wake();
             return Err(self.snapshots.machine.requested(from, request, now));
@@ -443,6 +444,11 @@ impl<B: Backend> Worker<B> {
     pub fn behind(&self, now: Duration) -> u64 {
         self.latest().step.saturating_sub(self.seen().step)
             + u64::from(self.consensus.is_sitting_out(now))
+    }
+
+    /// Whether joiners wait for a slice of the state, which only a call can copy.
+    pub fn is_copy_due(&self) -> bool {
+        self.snapshots.machine.is_copy_due()
     }
 
     /// Whether we are a member, and have all that the ring has committed.

@@ -27,7 +27,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
 | [a return over a full line](where-the-time-goes.md#a-return-that-stopped-the-ring-for-a-minute) | When 336 workers came back to a ring of 670 over a congested line between halls, views admitted joiners and evicted healthy members for 62 s, with no step | promise | new | **open**: Seen in one of four runs with that line, on busy machines. Two others evicted one to three healthy members. No fix was built; no test |
-| [roll calls leave spares idle](where-the-time-goes.md#a-real-day-of-1000-workers) | With 1,000 hosts that are often preempted, spares wait up to 64 s for a dead host's seat | promise | new | **open**: `--grace` avoids it for hosts that are warned. The rest needs a deadline for each agent; no test |
+| [roll calls leave spares idle](where-the-time-goes.md#a-real-day-of-1000-workers) | With 1,000 hosts that are often preempted, spares wait up to 64 s for a dead host's seat | promise | new | **partly**: `--grace` avoids it for hosts that are warned, and [a call now ends once answers stop](when-a-roll-call-ends.md), `tests/launch/test_roll_calls.py`. Left: that gain is shown only on a staged clock, and a benchmark on starved cores was slower |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Behind a slow uplink, `nor_if_the_flows_that_leave_its_rack_were_far_slower`. Left: [probes that overlap read low](bugs/one-probe-at-half-convicts-a-healthy-link.md), and one reading in a flush is not traced; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |

@@ -64,6 +64,19 @@ Turning off `tcp_slow_start_after_idle` changed nothing. The sums' trees, their 
 
 `uneven` and `noisy` hardly use the wire, and nothing on this page helps them. Their earlier figures, and that of `speech`, came from four rows at once.
 
+Then 447fcbef ran three times, with 6 to 9 timed steps. The two rows of speech ran at once on half the machine each, and so did `uneven` and `noisy`. For those three rows the release ran only once, with all at the same time. No answer was wrong.
+
+| row | goal | 366eaa30 | 447fcbef | |
+|---|--:|--:|--:|---|
+| `four-passes`, in turn | 86% | 85.2, 85.6, 85.6 | 83.9, 84.1, 84.2 | Missed: half of the regression is left. Its sum takes 254 ms, for a floor of 242. |
+| `speech` | 84% | 74.5 | 85.7, 85.3, 85.8 | Met. |
+| `speech-two-rounds` | 92% | | 91.8, 92.4, 91.9 | Missed in two runs, by 0.2 at most. |
+| `uneven` | 95% | 73.2 | 94.0, 94.8, 95.4 | Missed in two runs, and within two points of the deal's 96.0. |
+| `noisy` | 90% | 70.8 | 87.6, 87.4, 87.4 | Missed, and within two points of its floor. |
+| `ringsum bench -n 256 --rate 100mbit --values 12e6`, in turn, ms | 0.6 of the release | 1,920, 1,686, 1,732 | 1,735, 1,557, 1,569 | Missed. |
+
+**The last row is no gain on the release.** We gave it two steps of warm-up, after which the release still sent 10.6x and not 16x. With four it had taken 1,330 ms. Its CPU was 169 to 197 ms, and ours 191 to 209. 1,000 workers were not timed.
+
 ## What stands in the way
 
 **Four passes.** Bytes. The links are full from the first gradient until the last 25 ms. Only a lower width, jumbo frames or `two_rounds` sends fewer.
@@ -93,3 +106,6 @@ Outside the codec and Linux the profile is flat: the largest function, `memmove`
 
 **5,000 small tensors.** Nothing was changed. By the medians of 35 steps on a busy machine, `DataParallel` took 120 ms beyond the script and DDP 64. Of ours, 40 are on the ring's threads, and over half of that in the codec.
 Keeping each `.grad` the same tensor takes about 19, and no other part over 6.
+
+**The peers.** `make peers` now has four uneven micro-batches, PowerSGD at three ranks, and the time to the best peer's last loss. Its reference is workers that never wait. It has not run on a quiet machine, and its runs with faults have not been seen to their end.
+In one run of 4 workers on four crowded cores, `Job` reached that loss in 22 s and PowerSGD of rank 16 in 36 s, which is 1.6 times for a goal of 2. DeMo was not tried.

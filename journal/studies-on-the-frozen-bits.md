@@ -29,20 +29,22 @@ The prices were half the truth: these cores share their execution units, and a t
 
 ## A pretrained recognizer
 
-[The study](pretrained-recognizers.md) now has duration buckets, and 8 workers with four utterances each, which halves its cost. On seed 1, float32's loss was 1.003, 0.979, 0.961 and 0.954 at rates of 0.7, 1, 1.4 and 2e-4. At 2.8e-4 it was 0.962.
+[The study](pretrained-recognizers.md) now has duration buckets, and 8 workers with four utterances each, which more than halves a compressed run's cost. On seed 1, float32's loss was 1.003, 0.979, 0.961 and 0.954 at rates of 0.7, 1, 1.4 and 2e-4. At 2.8e-4 it was 0.962.
 
 | percent above float32 at 2e-4 | each seed, from 101 | mean | 95% interval |
 |---|---|--:|--:|
 | loss | 0.14, 0.12, 0.53, 0.30, 0.45 | **+0.31** | +0.08 to +0.53 |
 | word error rate | 0.5, 1.3, 1.7, 1.3, 3.9 | +1.8 | +0.2 to +3.3 |
 | letter error rate | 3.0, 2.6, 0.8, 0.8, 2.9 | +2.0 | +0.6 to +3.4 |
-| loss, at 1.2 times the rate | -0.06, 0.15 | | |
-| letter error rate, the same | 1.8, 2.1 | | |
+| loss, at 1.2 times the rate | -0.06, 0.15, 0.46 | +0.19 | -0.46 to +0.83 |
+| word error rate, the same | 1.3, -2.0, 1.1 | +0.1 | -4.4 to +4.7 |
+| letter error rate, the same | 1.8, 2.1, 2.6 | +2.2 | +1.2 to +3.1 |
 
 **It misses 0.3% by a hair, and the error rates are measurably worse.** The earlier codec had +0.68% of loss, but on 32 workers and with no buckets, so the two do not compare.
 
-The prediction is not settled by so few seeds. The higher rate seems to win back loss, but not letters. Noise in Adam's second moment would explain shorter steps, since the first third of the run has no holdback.
-The next things to try are `--tuning early_steps=0`, which would need only another default, and `--tuning shrink=0`. The sure way is more bits. None of them has run.
+**My prediction looks wrong, and the cause is not found.** The higher rate took those three seeds' loss only from +0.26% to +0.19%, and left the letters as they were. So shorter steps are at most a part of it.
+Time ended before seeds 104 and 105. The first start of seed 103 was stopped in its evaluation, with no result, for [another reason](#a-study-that-killed-other-processes).
+The next things to try are `--tuning early_steps=0`, which would need only another default, and `--tuning shrink=0`. More bits should mend it, for more bytes. None of them has run.
 
 ## Whisper through faults
 
@@ -98,12 +100,12 @@ The deadline runs on a simulated clock, and was set on that seed to give as many
 
 | percent above float32, with 95% intervals | seeds | loss | letter error rate |
 |---|--:|--:|--:|
-| by cost | 4 | -0.14 (-0.91 to +0.63) | +0.20 (-0.37 to +0.78) |
-| `batches_per_step` | 4 | -0.34 (-0.89 to +0.22) | -0.27 (-1.41 to +0.88) |
-| `step_seconds` | 4 | -0.13 (-1.04 to +0.77) | +0.16 (-1.28 to +1.60) |
-| `two_rounds` | 4 | -0.06 (-0.53 to +0.40) | +0.01 (-0.29 to +0.32) |
+| by cost | 5 | -0.05 (-0.63 to +0.52) | +0.05 (-0.53 to +0.62) |
+| `batches_per_step` | 5 | -0.34 (-0.72 to +0.04) | -0.47 (-1.42 to +0.49) |
+| `step_seconds` | 5 | +0.01 (-0.72 to +0.73) | +0.11 (-0.87 to +1.09) |
+| `two_rounds` | 5 | +0.11 (-0.47 to +0.70) | +0.07 (-0.18 to +0.32) |
 
-The intervals are too wide to prove 0.3%. Each arm puts other batches together in a step, which probably moves a seed's loss more than compression does.
+Every mean meets 0.3%, but only the interval of `batches_per_step` does. Each arm puts other batches together in a step, which probably moves a seed's loss more than compression does.
 
 ## Drawn steps
 
@@ -112,14 +114,14 @@ The intervals are too wide to prove 0.3%. Each arm puts other batches together i
 | `join` | 199: 1,000 to 1,198 | 0; the worst step had 0.45 | 1, with 14.9x |
 | `Job` | 20: 1,000 to 1,019 | 0 | 4, with 13.8x to 14.8x |
 
-The one draw on 256 workers was stopped before it ended.
+Another 114 draws under `join` and four under `Job` had passed when their blocks were stopped. So was the one draw on 256 workers, with no result.
 
 All failures are of the last check, which wants 15x, and are the smallest models: draws 1011, 1007, 1015 and 1006 have 0.94e5 to 1.32e5 values. The limit was not changed.
 
 ## By size
 
 `benchmarks/accuracy/large` trains a transformer on bytes of source. For a GPU it simulates a star of eight in PyTorch, and `test_simulated_star.py` holds five figures of its errors to the real codec's.
-They agree within 3.2%, or 5% for errors that last, and it delivers 1% less of each sum. No GPU was lent, so **it has never run on one**.
+Its errors agree within 3.2%, or 5% for errors that last, and it delivers 1% less of each sum. No GPU was lent, so **it has never run on one**.
 
 My first rotation was two orthogonal matrices, one on each side. It passed the test on Gaussian gradients, and had twice the real error in training, since a tile of low rank stays so.
 Random signs mend that, and the test now draws gradients of rank four.
@@ -128,8 +130,11 @@ On the CPU, with `--sums real --tune`, 600 steps of 1,024 bytes:
 
 | values | seeds | gap |
 |--:|--:|--:|
-| 0.19e6 | 4 | -0.17% ± 0.23 |
-| 0.87e6 | 2 | -0.17% ± 0.19 |
+| 0.19e6 | 5 | -0.10% ± 0.19 |
+| 0.87e6 | 3 | -0.29% ± 0.16 |
+| 3.3e6 | 1 | +0.22% |
+
+That is too few runs to show a trend. The size of 13e6 did not run.
 
 ## Two smaller questions
 
@@ -156,5 +161,7 @@ Both gates resume from [frozen.jsonl](../benchmarks/accuracy/frozen.jsonl). It h
     python -m benchmarks.accuracy gate benchmarks/accuracy/frozen.jsonl          # --share I N splits it
     python -m benchmarks.accuracy recognizer benchmarks/accuracy/frozen.jsonl    # then --first-seed 201
     make pretrained OPTIONS="--arms float32 16x --seeds 106 107 108 109 110"
+    make pretrained OPTIONS="--arms float32 16x --tuning early_steps=0"
+    python -m benchmarks.accuracy.large 0.9e6 3e6 13e6 --sums real --tune
     make drawn-steps
     make recipe-gate

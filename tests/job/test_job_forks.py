@@ -73,3 +73,15 @@ def test_a_fork_of_a_damaged_checkpoint_leaves_no_job_and_can_be_made_again(laun
     aside.rename(file)
     assert forking.fork(source, None, target) == target.newest()
     assert target.tensors(target.newest())[0] == source.tensors(source.newest())[0]
+
+
+def test_a_running_job_is_forked_and_exported_and_goes_on(launch, tmp_path):
+    crew, exp, new = launch(variant(Repeatable, steps=None), 2), tmp_path / "exp", tmp_path / "new"
+    crew.wait_for(lambda: Folder(exp).newest())
+    assert command("fork", str(exp), str(new), "--step", "10").returncode == 0
+    for each in exp, new:
+        assert command("export", str(each), f"{each}.pt", "--step", "10").returncode == 0
+    torch.testing.assert_close(torch.load(f"{new}.pt"), torch.load(f"{exp}.pt"), rtol=0, atol=0)
+    crew.wait_until_it_counts("w0")
+    crew.release()
+    crew.ends()

@@ -54,4 +54,7 @@ With V = 0.05 s and W = 0.6 s that is 2.1 points, and 3.6 with the absences. **S
 - **Reports are passed on in stages, without a wait for each,** and a ring does not wait for reports to settle when a member is known to be gone. In the simulator a view change of 256 fell from 85 to 9 ms. On one machine, CPU sets most of it.
 - That exposed a race: a member that closed just after the view was written was taken for dead. It now keeps its place as one that closed.
 
+**The goodput after these changes has not been measured against that before them.** So the goals for a kill and for a warned leave are not shown to be met.
+A warned leave cost 3.1 points before them, in one run on the quiet machine, and its longest step was 1.84 s.
+
 Watch groups that outlive a view cut the dials of a view from 300–800 to about 60. They saved no time, and were not kept.

@@ -74,6 +74,15 @@ One run each, before the four changes to a slow ring. The first three rows share
 | `third`, 256 | all 85 left whole in 17 s, and counted 27 s after their start; the longest step 4.8 s | 20 s: **missed**; 5 s: met |
 | the goodput row `spot`: a `Job` of 64, one taken every 4 s | a mean step of 1.62 s, the longest 2.2 s; 84% with the absent counted | members lose 4 points: likely met, but no healthy run stands beside it |
 
+## Later runs
+
+These ran on four busy cores, after cbe2df0e, and are smaller than their rows. No answer was wrong.
+
+| row | measured | goal |
+|---|---|---|
+| `third --workers 96`, three seeds | The median newcomer counted after 22.0, 21.4 and 21.4 s, and the last after 24.9. The longest step took 2.6 s, and all left whole. | 20 s: **missed**, and the floor is 19.5; 5 s: met |
+| the goodput row `spot`, with 32 workers and 1.2e6 values, and one taken every 8 s. One run. | The mean step took 1.648 s, against 1.634 in `one-pass` at that size. So members lose 0.8 points. Its deaths close their connections. | 4 points: met at half the row's rate of faults |
+
 ## Not done
 
 - A warm spare that follows the steps before it has a name.

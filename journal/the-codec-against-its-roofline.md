@@ -1,7 +1,7 @@
 # The codec against its roofline
 
 **The problem.** With two accounts, a step through `Job` took 1.39 times the CPU of 366eaa30 on AVX2, where the goal was 0.6. The bits are frozen.
-**The goal is still missed.** The codec alone now takes 14% less time, but **a step through `Job` again measured 1.39 times that of 366eaa30**. Both goals for memory are missed too.
+**The goal is still missed.** The codec alone now takes 19% less time, and 1.06 times that of 366eaa30. **A step through `Job` again measured 1.39 times**, before the last two fixes, and was not timed after them. Both goals for memory are missed too.
 
 ## The roofline
 
@@ -13,8 +13,8 @@ A memory floor is a loop with the hop's accesses and no arithmetic. Times are co
 | a leaf: read 9, sketch 3, pay 24, scales 8, round 8, two rotations 47, grid 10, book 42 | 151 | 0.73 | 14 | 0.9, 2.2 | 1.8 |
 | each child of a star's centre, which is one a value on average: unpack 4, rotate 23, add 12 | 39 | 0.19 | 0.2 | | 0.46 |
 | an owner that holds back, on one value in N: overlaps, a second payment and sketch (estimated) | 55 more | 0.27 | | | not timed |
-| the final decode | 39 | 0.19 | 4 | 0.2, 0.9 | 0.53 |
-| **a step** | 229 | **1.1** | 18 | **1.1, 3.1** | **2.8** |
+| the final decode | 39 | 0.19 | 4 | 0.2, 0.9 | 0.42 |
+| **a step** | 229 | **1.1** | 18 | **1.1, 3.1** | **2.65** |
 
 With rows of 64 values the leaf's memory floor is 0.5 on one thread, and it measures 1.6. With 16 threads the codec of 366eaa30 takes 3.8, and 0.6 of that is **below today's memory floor**.
 
@@ -22,7 +22,7 @@ With rows of 64 values the leaf's memory floor is 0.5 on one thread, and it meas
 
 Three runs in turn with 366eaa30: medians, and the worst in brackets. The first rows are `speed values=3e7`, to encode with one child and decode. The middle column is from [the last entry](a-hop-in-shorts.md).
 
-| | 366eaa30 | before | now |
+| | 366eaa30 | before | before the last two fixes |
 |---|--:|--:|--:|
 | 4,096 columns | 2.42 (2.45) | 3.28 | 2.82 (2.87) |
 | the same on 16 threads | 3.82 (4.03) | 5.13 | 4.40 (4.73) |
@@ -33,8 +33,28 @@ Three runs in turn with 366eaa30: medians, and the worst in brackets. The first 
 | the same with `--threads 1` | 748 (803) | | **940 (1,068)** |
 | its memory, bytes a value | 14.6 | | 14.7 |
 
-We did not run the build before this work with that command, so **no gain through `Job` is shown**. With all 32 virtual cores busy, `Job` is 2.5 ns a value behind 366eaa30, and the codec on 16 threads only 0.6. We have not found the rest.
-In those runs decoding was slower than before: 0.53 for 0.46, and at 1,800 columns 0.69 for 0.57. It had spread a row's stores among its arithmetic, and streamed no row unless all were aligned. Both are undone, and the table is from before that.
+We did not run the build before this work with that command, so **no gain through `Job` is shown**.
+In those runs decoding was slower than before: 0.53 for 0.46, and at 1,800 columns 0.69 for 0.57. It had spread a row's stores among its arithmetic, and streamed no row unless all were aligned. Both are undone.
+
+### Why `Job` showed no gain
+
+We tuned on rows of 4,096 values, and the benchmark's model has none. At 1.5e8 values, three quarters of it has rows of 632, of which every other one starts within a cache line. An eighth is an embedding with mostly idle rows.
+The build that we timed through `Job` streamed none of those rows, and a store that is not streamed first reads its line. Here is `speed` on such shapes with the final code, in three runs in turn. The host was busy in one run of each.
+
+| | 366eaa30 | now | ratio |
+|---|--:|--:|--:|
+| 4,096 columns | 2.50 (3.93) | 2.65 (2.68) | 1.06 |
+| 1,800 columns | 2.64 (4.81) | 2.72 (2.76) | 1.03 |
+| 632 columns | 2.70 (5.01) | 2.82 (2.87) | 1.04 |
+| ... on 32 threads | 6.23 (8.07) | 6.91 (10.46) | 1.11 |
+| 640 columns on 32 threads | 5.30 (5.54) | 6.34 (8.07) | 1.20 |
+| 632 columns, nine rows in ten idle | 1.96 (1.98) | 2.97 (5.22) | **1.52** |
+| ... on 32 threads | 4.95 (5.05) | 7.25 (9.91) | **1.46** |
+
+The two fixes took 1,800 columns from 3.12 to 2.72, so they should help `Job` too. That is an inference, and explains only part of its gap.
+One profile of each commit, with AVX2 forced on a busy Zen 5 and before the fixes, put the gap in the codec. It took 109 ms a step against 92, and the rest of ringsum's threads 47 against 41, without fresh pages (`-n 8 --values 3e7 --backend job`).
+
+**Leads, in order:** time `Job` again; let paying and booking only copy an idle row, which now costs as much as a live one; stream the whole lines inside a row that is not aligned.
 
 ## What each change gains
 
@@ -93,5 +113,5 @@ Smaller limits on history and on skipped steps could save about 60 GB, and would
 ## What stands in the way
 
 - **Bytes.** With many threads the codec is within 1.4 times of its memory floor, and the frozen accounts fix its 18 bytes.
-- **Operations.** On one thread it is 2.5 times its floor, at 2.7 instructions a cycle. Long rows cost 0.35 ns of that, which a residual that is stored tile by tile would partly win back.
+- **Operations.** On one thread it is 2.4 times its floor, at 2.9 instructions a cycle. Long rows cost a leaf 0.25 ns, which a residual that is stored tile by tile would partly win back.
 - Only [the GPU's kernel](codec-on-the-gpu.md) removes both.

@@ -141,10 +141,11 @@ pub fn secret(py: Python<'_>, given: Option<&str>) -> PyResult<Secret> {
     Secret::given_or_own(given).map_err(|error| no_secret(py, &error))
 }
 
-/// What stands in for a secret that is not set.
+/// Python's `hmac` leaves state of OpenSSL in its thread, which OpenSSL 3.0 frees twice if that
+/// thread ends while the process exits.
 #[pyfunction]
-pub fn own_secret(py: Python<'_>) -> PyResult<String> {
-    ringsum_secure::own_secret().map_err(|error| no_secret(py, &error))
+pub fn tag(py: Python<'_>, text: &str, secret: Option<&str>) -> PyResult<Vec<u8>> {
+    ringsum_secure::tag(text, secret).map_err(|error| no_secret(py, &error))
 }
 
 fn no_secret(py: Python<'_>, error: &std::io::Error) -> PyErr {

@@ -36,7 +36,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", ringsum::VERSION)?;
     module.add("RELEASE", ringsum::RELEASE)?;
     module.add("NOTES_BYTES", ringsum::NOTES_BYTES)?;
-    module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
+    module.add_function(wrap_pyfunction!(config::tag, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
     module.add_function(wrap_pyfunction!(exit_if_lost, module)?)?;

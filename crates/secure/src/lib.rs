@@ -21,8 +21,8 @@ use tokio::net::{TcpSocket, TcpStream};
 pub use connect::{ConnectError, connect, connect_from};
 pub use fork::{between_forks, close_on_fork};
 pub use listener::{BindError, Listener};
-pub use own::own_secret;
-pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random};
+
+pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random, tag};
 pub use tcp::resend_soon;
 pub use value::{read_value, write_value};
 

@@ -9,7 +9,8 @@ use ring::{hkdf, hmac, rand};
 use rustls::pki_types::DnsName;
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::{own_secret, tls};
+use crate::own::own_secret;
+use crate::tls;
 
 /// The bytes in a signature made by [`Secret::sign`].
 pub const SIGNATURE_LEN: usize = 32;
@@ -37,6 +38,13 @@ pub(crate) struct Keys {
     pub server: Arc<ServerConfig>,
 }
 
+/// The HMAC-SHA-256 of a text under the secret itself, or with none under this user's own secret.
+pub fn tag(text: &str, secret: Option<&str>) -> io::Result<Vec<u8>> {
+    let secret = secret.map_or_else(own_secret, |given| Ok(given.to_owned()))?;
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
+    Ok(hmac::sign(&key, text.as_bytes()).as_ref().to_vec())
+}
+
 impl Secret {
     /// With no secret, or an empty one, the keys are random, and only clones share them.
     pub fn new(secret: Option<&str>) -> Self {
@@ -46,7 +54,7 @@ impl Secret {
         }
     }
 
-    /// With no secret, or an empty one, the keys are those of [`own_secret`], for loopback only.
+    /// With no secret, or an empty one, the keys are those of this user's own secret, for loopback only.
     pub fn given_or_own(secret: Option<&str>) -> io::Result<Self> {
         match secret {
             None | Some("") => Ok(Self::derived(&own_secret()?, 0)),

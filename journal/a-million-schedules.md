@@ -102,9 +102,9 @@ version of the store, and time for an absent worker to replace one end of a cut.
 
 One script, of a blocked donor, never reached the state that it was named for. Only its planted bug showed that.
 
-At 027e0ad, 756,000 fresh schedules had two failures. Both were [the checker's](bugs/the-checker-counts-a-member-that-missed-the-retry.md), and pass now.
+At 027e0ad, 756,000 fresh schedules had two failures. Both were [the checker's](archive/bugs/the-checker-counts-a-member-that-missed-the-retry.md), and pass now.
 On the protocol of fae8953, **1,020,000 fresh schedules had no failure**: 340,000 of each of the three kinds, from 1,506,000,000 past its first seed.
-Then 20,000 fresh transfers passed, and a sweep of the rendezvous [found a bug](bugs/a-restart-leaves-a-conflict-on-the-roster.md). With its fix, the protocol's only later change, that million passed, from seed 1,707,000,000.
+Then 20,000 fresh transfers passed, and a sweep of the rendezvous [found a bug](archive/bugs/a-restart-leaves-a-conflict-on-the-roster.md). With its fix, the protocol's only later change, that million passed, from seed 1,707,000,000.
 
 After that fix 150 of the 153 planted bugs were caught as they stood, once one that the code had outgrown was planted anew. The other three are caught now:
 

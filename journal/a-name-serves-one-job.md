@@ -4,14 +4,14 @@
 
 A script could run several jobs under one name, as over folds. A restart begins with the first of them, so it could sum its first job with the others' second, with no error.
 Earlier fixes tried to tell such jobs apart after the fault: by a digest of the command line and folder, by counts of jobs in a process and in a shell, and by whether `multiprocessing` had spawned the worker.
-Six scripts fooled those guesses, and the guesses refused three honest ones. The accounts begin at [K7](bugs/a-restarted-shell-enters-its-second-job.md).
+Six scripts fooled those guesses, and the guesses refused three honest ones. The accounts begin at [K7](archive/bugs/a-restarted-shell-enters-its-second-job.md).
 
-Three more bugs were of the same kind. A store that had lost a job [passed for a new one](bugs/an-empty-store-hides-a-silent-run.md). The launcher assumed that [only rank 0 matters](bugs/a-rerun-lacks-a-ranks-part.md) after a `Job`.
-And a finished `Job` [was judged again](bugs/a-finished-jobs-rerun-fails.md) under another `WORLD_SIZE`.
+Three more bugs were of the same kind. A store that had lost a job [passed for a new one](archive/bugs/an-empty-store-hides-a-silent-run.md). The launcher assumed that [only rank 0 matters](archive/bugs/a-rerun-lacks-a-ranks-part.md) after a `Job`.
+And a finished `Job` [was judged again](archive/bugs/a-finished-jobs-rerun-fails.md) under another `WORLD_SIZE`.
 
 ## 1. A worker finishes a job once in each start
 
-A worker that [has been given a step](bugs/an-interrupted-join-spends-the-name.md) *finishes* its job when it closes its ring, leaves, lets go of a healthy ring, or ends with it open. It then writes a *mark* in the store, under a key of its own, with a digest of its *start*.
+A worker that [has been given a step](archive/bugs/an-interrupted-join-spends-the-name.md) *finishes* its job when it closes its ring, leaves, lets go of a healthy ring, or ends with it open. It then writes a *mark* in the store, under a key of its own, with a digest of its *start*.
 `join` reads that key, and refuses a worker whose start has finished this name. So a script or shell with two jobs under one name fails in its first run, with no fault. One that has passed has a name for each job, and no restart can enter the wrong one.
 
 - **The start** is what a launcher states: the generation, the counts of restarts and requeues, Slurm's job, the `srun` or `mpirun` that started all workers, and each start of a worker by `ringsum run` or torchrun.

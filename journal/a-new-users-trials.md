@@ -49,7 +49,7 @@ spikes, discards, a bad batch, kills, a pause, resumes, and whole and sharded re
 Of 176 scripts that each once showed a bug, 170 ran. The rest need many cores or other versions of the frameworks. Those on scripts' own loops got a launcher that restarts all workers, and most got the changelog's upgrade steps.
 Seven passed their time limits under load. They said OK when run again: four with longer limits, two with less work, and one as it was.
 
-In the end 133 say OK, though some of those only reach a refusal, a wait or the loss of a worker. The other 37 have [the causes that they had before](attacks-on-lockstep.md#the-reproducers), and none shows that an old bug is back.
+In the end 133 say OK, though some of those only reach a refusal, a wait or the loss of a worker. The other 37 have [the causes that they had before](reviews/attacks-on-lockstep.md#the-reproducers), and none shows that an old bug is back.
 
 | scripts | why |
 |--:|---|

@@ -1,7 +1,7 @@
 # A ring that only a resume mends
 
 The replay of `Job` under agents once stalled for 120 s, after the coordinator came back empty and a host died. Its script was then given timeouts of 30 s, and
-[a review](changed-tests-of-the-fleet.md) objected that two survivors of three should have gone on.
+[a review](reviews/changed-tests-of-the-fleet.md) objected that two survivors of three should have gone on.
 
 ## What happens
 

@@ -1,8 +1,8 @@
 # A step ends at the update
 
 The wrapper took each summed backward pass for a step. A script that accumulates without `no_sync()` makes several for one update, and three things went wrong:
-[earlier passes were compressed again](bugs/summed-passes-were-compressed-again.md), [a weight held for one pass](bugs/a-weight-held-for-one-pass.md),
-and [flushes were guessed](bugs/flushes-were-guessed-from-the-last-turn.md). Only the chosen options were built.
+[earlier passes were compressed again](archive/bugs/summed-passes-were-compressed-again.md), [a weight held for one pass](archive/bugs/a-weight-held-for-one-pass.md),
+and [flushes were guessed](archive/bugs/flushes-were-guessed-from-the-last-turn.md). Only the chosen options were built.
 
 ## Sending only what a pass adds
 

@@ -30,7 +30,7 @@ cut to 250 steps its seeds varied too much to say (0.12 ± 0.17 at the best of t
 
 Speech at the same batch lost nothing: -0.10 ± 0.13 and 0.07 ± 0.19 at two rates.
 
-**Most of this was the short warm-up.** With a long one and the best rate, [2 bits lose 0.14](accuracy-studies.md#large-batches). Our reading at the time was that a large batch has little noise of its own, so that ours is no longer
+**Most of this was the short warm-up.** With a long one and the best rate, [2 bits lose 0.14](archive/accuracy-studies.md#large-batches). Our reading at the time was that a large batch has little noise of its own, so that ours is no longer
 hidden in it, and that more feedback helps because momentum then cancels more of ours. But full feedback does not
 reach the gate, and costs up to 0.4% at small batches in the outside measurements. 3 bits reach it, and would cost every
 job, speech included, 45% more bytes. A warning would need a sign of the harm, and one step's error is none: it was 0.25 here, and

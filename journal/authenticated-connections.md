@@ -31,7 +31,7 @@ only while the listener is full.
 | 4,000 that stop halfway through their hello | 0.24 s |
 | 4,000 replays of an overheard hello | 7.2 s |
 
-The last row was enough to stop a recovery, so [a name now counts once](bugs/replayed-hello-stalls-recovery.md).
+The last row was enough to stop a recovery, so [a name now counts once](archive/bugs/replayed-hello-stalls-recovery.md).
 
 ## What failed
 

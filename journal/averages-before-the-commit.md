@@ -3,7 +3,7 @@
 The ring exposed 25 ms of a step, but a PyTorch script waited ten times as long or more. An outside
 measurement, which we did not repeat part by part, found 0.38 s of copying and dividing after the
 commit at 1.2e9 values, and in bfloat16 another 0.34 s of conversion on autograd's thread.
-[The page of earlier builds](figures-of-earlier-builds.md#through-pytorch) has the figures before and after.
+[The page of earlier builds](archive/figures-of-earlier-builds.md#through-pytorch) has the figures before and after.
 
 Only the chosen option in each table was built. The others were rejected by the reasons given.
 

@@ -61,7 +61,7 @@ at 3 kB is about all that its 10 Mbit/s carry (calculated). So the suspicions ag
 
 We had passed over the last because it saves no wake-up. Bytes were what mattered: in the test the same 14,600 messages come to 4.8 MB, and the busiest member's
 to 0.19 MB. Merging is order-blind, so a part of a report is as safe as an old one. A neighbour gets everything again when its link fails, and every 2 s. Short
-reports, which is all that an ordinary fault makes, are always whole. [The docs](figures-on-copies-and-slow-links.md) have the real runs.
+reports, which is all that an ordinary fault makes, are always whole. [The docs](archive/figures-on-copies-and-slow-links.md) have the real runs.
 
 ## Budgets
 

@@ -23,7 +23,7 @@ replaying, skipped and new workers, and calls that only some ranks make.
 
 **The dead are left out without a view change.** Otherwise two workers with `min_workers=2` deadlock: the survivor
 waits in a barrier for a view that needs the restarted worker, which waits for a copy of a model that is not at rest.
-([This was unsound](bugs/refusing-firewall.md), and a short view has taken its place.)
+([This was unsound](archive/bugs/refusing-firewall.md), and a short view has taken its place.)
 
 ## What the simulation found
 

@@ -121,7 +121,7 @@ links is seven rounds. It now does that only after the ring has outrun it.
 
 The small shards did not stay. Siblings pass on one shard to a request, and in the simulator workers of one machine then no longer gained on a fast ring. Four shards
 (`2d0cf86`) still made 1% of that script's seeds late. So a result of over 128 KiB now has three at least, which gives much of the gain back: on an idle machine the loss is
-[1.2 to 1.4 s](figures-on-copies-and-slow-links.md), and misses its aim of 1.0. Asking a sibling for several shards at once might allow small ones. It was not tried.
+[1.2 to 1.4 s](archive/figures-on-copies-and-slow-links.md), and misses its aim of 1.0. Asking a sibling for several shards at once might allow small ones. It was not tried.
 The script is late in 2 of 4,000 seeds, and was in 1 with the old rule for a seat. A full-size result has hundreds of shards, and was never affected.
 
 **The three shards did not stay either.** The test of four workers behind one link, cut off for 10 s, then failed once with `TooFarBehind`. History reaches only as far as

@@ -4,7 +4,7 @@
 
 `model.save(function, path)` renamed whatever the function had written over the last good save, and removed older ones. A function can tear its file in silence:
 `json.dump(x, open(to, "w"))` drops the error of a full disk, and so does a program whose exit code is ignored.
-[The last fix](bugs/an-unclosed-file-is-confirmed-torn.md) replaced `builtins.open` during the function, added a hook for unraisable errors, and passed failures through a pipe.
+[The last fix](archive/bugs/an-unclosed-file-is-confirmed-torn.md) replaced `builtins.open` during the function, added a hook for unraisable errors, and passed failures through a pipe.
 That took 161 lines, and still missed native libraries and other processes. No watcher can see all writers.
 
 ## The rule

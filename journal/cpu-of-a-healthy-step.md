@@ -42,7 +42,7 @@ The lab keeps Linux's default, as a user's hosts will. What the setting does to 
 ## A second attack
 
 Times on a shared machine could not show a few percent, so we counted each worker's packets and wake-ups too, from `/proc`.
-[The benchmarks](benchmarks-of-the-first-release.md#what-a-healthy-step-has-lost) have the outcome: small steps are about level with 3c3dbe4, and **256 workers still take 15% more CPU**.
+[The benchmarks](archive/benchmarks-of-the-first-release.md#what-a-healthy-step-has-lost) have the outcome: small steps are about level with 3c3dbe4, and **256 workers still take 15% more CPU**.
 
 ### The short timeout, only after a loss (9ed053e)
 
@@ -98,7 +98,7 @@ under a variance that *sinks*, by a quarter each round trip. Raising the floor l
 first look. That explains the last row of the second attack's table. Now a link gets Linux's floor as it opens. There is no way back from the short one, so the
 epochs that forgot a loss are gone. `tests/test_lost_packets.py` reads the timeout in force, and fails on the old code.
 
-At 256 workers the default is now [level with 3c3dbe4](benchmarks-of-the-first-release.md#what-a-healthy-step-has-lost), and `bits=2` is 6% slower.
+At 256 workers the default is now [level with 3c3dbe4](archive/benchmarks-of-the-first-release.md#what-a-healthy-step-has-lost), and `bits=2` is 6% slower.
 
 | also tried, mostly at 128 workers on 8 cores with 6e6 values | measured | |
 |---|---|---|

@@ -58,7 +58,7 @@ On `1ce5fb1`, with those of seeds 0 to 499 that need no leader and no `steps(sta
 | 522, 626 | The first mend of that dropped good samples with the bad one. |
 
 Seed 662 failed in 77 of 120 runs on a busy machine. Each time a good sample had shared two tries with the bad file, and a planned kill then took its third reader.
-[With four tries](dealing-out-data.md#a-fourth-try) it passed 120 of 120.
+[With four tries](archive/dealing-out-data.md#a-fourth-try) it passed 120 of 120.
 
 ## Where the test was wrong
 
@@ -136,17 +136,17 @@ worker, and 3 a timeout of 1.5 s. So the limit of 100 is still missed. A worker 
 | 11876, 11969 | In a job of two, with the other frozen or dead, a collective with a timeout of 1.5 s gave a right answer after 2.6 to 3.1 s. A lone member cannot agree on a timeout, for which the guide allows 20 s. The oracle allows 1 s. 11969 failed again. |
 | 11953 | A worker froze after it had recorded its call, and before it had sent it. The others rightly timed out, but the oracle takes the record for its arrival. It failed again, on the wording of that worker's own error. |
 
-The oracle was left as it is. The sweep also showed that [a late restart was not told of the end](bugs/a-restart-in-its-set-up-is-not-told-of-the-end.md).
+The oracle was left as it is. The sweep also showed that [a late restart was not told of the end](archive/bugs/a-restart-in-its-set-up-is-not-told-of-the-end.md).
 Forty more scripts with a loader and faults, from seed 20000 on, had no failure on a trial merge of `9f0c45c` and `1073bf8`.
 
 The training audit made **294 runs, and not 300**, on the same cores, with 6,132 faults, at about 30 core-seconds a run. The first 100 were at `c54bbc3`, and the rest on trial merges with `1073bf8`. **Ten failed:**
 
 | seeds | what happened |
 |---|---|
-| 6108 | [A worker that was behind answered a collective alone.](bugs/a-worker-that-is-behind-answers-alone.md) Fixed, and not seen in the 135 runs after that. |
+| 6108 | [A worker that was behind answered a collective alone.](archive/bugs/a-worker-that-is-behind-answers-alone.md) Fixed, and not seen in the 135 runs after that. |
 | 6000, 6102 | The same slow first worker, with an error in place of the answer. A known issue. |
 | 5103, 7132, 7206 | A restart into a set-up that died needed a second restart. A known issue. |
-| 7122 | Void steps kept BatchNorm's statistics of batches that were dealt again. [Fixed](bugs/a-void-step-moves-the-buffers.md). |
+| 7122 | Void steps kept BatchNorm's statistics of batches that were dealt again. [Fixed](archive/bugs/a-void-step-moves-the-buffers.md). |
 | 7308 | `lost` was 89 for a worker that was gone for a whole epoch, and had 90 batches. It is documented as an estimate. |
 | 5207, 6118 | The judge's race: a straggler was rightly told of the job's end, some 30 ms before the first exit. |
 

@@ -11,7 +11,7 @@ not declared. That is the option which the first drill, below, had to reject.
 
 - **The log is compared too.** An undeclared average changes no declared state, and shows only in a score.
 - **There is no tolerance.** A third run says whether two resumes agree. If they do not, the drill says so and fails, where a threshold would have to guess.
-- **The kernel still guards the user's files**, since [a drill once damaged some](bugs/drill-damages-real-files.md). One call to bubblewrap replaces 260 lines of our own mounts and Landlock.
+- **The kernel still guards the user's files**, since [a drill once damaged some](archive/bugs/drill-damages-real-files.md). One call to bubblewrap replaces 260 lines of our own mounts and Landlock.
   Its overlays let the script run in its own folder, so `--link` is gone. The cost: a container that allows Landlock and no mount namespace now needs `--unconfined`.
 - It no longer looks for files that a restart overwrites, or for sums divided by the world size. `Job` owns the log and the mean, and a lockstep script gets what DDP gives it.
 

@@ -43,4 +43,4 @@ With 8 workers, 2e6 values and `--minutes 4`, every event was survived, no promi
 Goodput was 48.7%, which says little. The load average was 150, the events of 20 minutes came in 4, and the workers and the conductor all stood still for 58 s.
 
 **A spike costs far more than it did.** The steps after it took 15, 13 and 3 s, so about 26 s were lost, where 0.1.0 lost 3.5 and 4.9 s on 64 workers.
-On 4 workers, with only a save and a spike, they took 63, 25 and 10 s, and the save cost 0.44 s. The cause is that [a spike now travels as float32](rehearsal.md#a-spike-since-outliers-travel-as-float32).
+On 4 workers, with only a save and a spike, they took 63, 25 and 10 s, and the save cost 0.44 s. The cause is that [a spike now travels as float32](archive/rehearsal.md#a-spike-since-outliers-travel-as-float32).

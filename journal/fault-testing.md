@@ -287,7 +287,7 @@ is in the guarantees. The majority has a price:
 
 By a reviewer who had written none of it, at `3eb9d08`, and again at `46d67a7` after the one fix that it led to. The
 harness uses only the public interface and has a checker of its own, which recomputes every value. The lab lent it
-a network and etcd. Its 25 checked jobs, of 3 to 17 workers, made 22,510 steps beside [the campaigns](figures-on-faults.md#a-thousand-faults).
+a network and etcd. Its 25 checked jobs, of 3 to 17 workers, made 22,510 steps beside [the campaigns](archive/figures-on-faults.md#a-thousand-faults).
 
 | promise | checked by | result |
 |---|---|---|
@@ -371,7 +371,7 @@ excused its step. With a flush as the only way out, a residual has three fates: 
 
 | to show | considered | chosen |
 |---|---|---|
-| what an unseen, lost residual may excuse | nothing, by having the lab read the files; but the checker would need their format | its announced norm, with the slack of a norm that is a step old. That norm is of all values and the drift is of 16, so the bound is loose. It is also rare: see the counts in [faults.md](figures-on-faults.md#a-thousand-faults). |
+| what an unseen, lost residual may excuse | nothing, by having the lab read the files; but the checker would need their format | its announced norm, with the slack of a norm that is a step old. That norm is of all values and the drift is of 16, so the bound is loose. It is also rare: see the counts in [faults.md](archive/figures-on-faults.md#a-thousand-faults). |
 | that any worker can save, at any time | ordering some to save | all take a `state_dict()` after every step, and it is compared like the sums |
 | that a checkpoint is honest | resuming from each, at a launch a time | its `exact` is held against the ledger at every step, and each load's write-off against `exact` |
 | rollbacks under faults | an order from the lab, which workers see at different steps | a flag in an exact tensor, so that a worker which replays the step loads at the same place |
@@ -393,7 +393,7 @@ the 8 s that tests allow. So the tests see only a bypass that is many seconds la
 
 ### What was promised, and what was found
 
-By a reviewer who wrote none of the library. Besides [the run of `make faults`](figures-on-faults.md#a-thousand-faults), 15 labs of 5 and 7 workers
+By a reviewer who wrote none of the library. Besides [the run of `make faults`](archive/figures-on-faults.md#a-thousand-faults), 15 labs of 5 and 7 workers
 took 749 faults, mostly of the new kinds, among 23,573 steps, 3,787 flushes, 839 loads and 173 leaves, as the design was being built.
 
 | promise | checked by | result |

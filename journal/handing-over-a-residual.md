@@ -46,7 +46,7 @@ No step's error depends on it, and under PyTorch an owed round levels it. If suc
 
 | option | against |
 |---|---|
-| one heir, and one commit for the whole residual | The heir needs a gradient's memory, and its link 3.8 s. [That was built once](leaving.md), and cost the others up to a step. |
+| one heir, and one commit for the whole residual | The heir needs a gradient's memory, and its link 3.8 s. [That was built once](archive/leaving.md), and cost the others up to a step. |
 | many heirs, and one commit | All must hold their parts at once, which needs a round to agree, and a ring of two still needs a gradient's memory. |
 | the leaver chooses its heirs | Two could add the same part in one attempt, after the leaver had given up on the first. The view is one more thing that all agree on already. |
 | record what is gone in the position | It would grow with the leavers, and is in every report. The writer of a view knows it anyway. |
@@ -72,7 +72,7 @@ When 8 of 24 got SIGTERM at once, the others lost nothing, with a longest step o
 - **The flush of a ring that all leave came a round late**, after the round that counted them. The simulator found it. A roll with no stayer now asks for it.
 - **A damaged residual was lost whole.** The leaver's last step left some chunks unread, so the damage showed only in the hand-over. That step now reads them all.
 - **A refusal counts leavers too.** The checker had assumed that a leaver always relays a step.
-- **A leaver [took a turnover for the job's end](bugs/a-leaver-misses-a-turnover.md).** It now asks the store.
+- **A leaver [took a turnover for the job's end](archive/bugs/a-leaver-misses-a-turnover.md).** It now asks the store.
 - **"Two steps" is no longer exact.** Two tests stopped stepping after the second, and their leavers waited in vain.
 
 ## A leaver that cannot replay

@@ -15,7 +15,7 @@ Without the fix 50 of 3,000 failed, and with it none of 43,000. It has a script 
 
 A ring that may not skip still waits for each hang in turn: with `straggler_wait=inf`, or if a small ring's script has never called `catch_up()`.
 
-The second option [has since replaced this](bugs/auto-waited-for-good.md).
+The second option [has since replaced this](archive/bugs/auto-waited-for-good.md).
 
 ## A flush that came a step late
 

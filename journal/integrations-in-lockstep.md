@@ -1,6 +1,6 @@
 # The integrations in lockstep
 
-[The first integrations](frameworks.md) carried a framework through a worker's absence. That took 5,500 lines, overrode dozens of private names, and left 23 known issues.
+[The first integrations](archive/frameworks.md) carried a framework through a worker's absence. That took 5,500 lines, overrode dozens of private names, and left 23 known issues.
 Now each leaves the loop, the data and the evaluation to its framework, and stock DDP under the same kill is the oracle.
 
 ## Where the sum goes in

@@ -21,7 +21,7 @@ taken out, the simulator finds workers that name different culprits within 1,500
 rounds of offers and acceptances. The old machine had about 1,300 lines, and the new one about 500.
 
 **The fence.** A view and the rendezvous' host carry the launcher's generation. A later one waits for neither. That also ends the wait in
-[a-requeue-waits-for-the-old-rendezvous](bugs/a-requeue-waits-for-the-old-rendezvous.md).
+[a-requeue-waits-for-the-old-rendezvous](archive/bugs/a-requeue-waits-for-the-old-rendezvous.md).
 
 ## What was wrong at first
 

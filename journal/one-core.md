@@ -108,5 +108,5 @@ Someone who knew distributed systems, and not this project, was given only the t
 | The tour and `lib.rs` gave a ring one attempt at a round, but it can restart one. The diagram used the store only in a view change, but two members keep reading it. | Both are corrected. |
 | First comments: `workspace.rs` did not say that it is the backend. `worker/mod.rs` and `events.rs` claimed only to pass things on. `compute.rs` hid that other threads do jobs. | All four are corrected. |
 
-The two `Exchange`s, the two kinds of `Outbox` and the second meanings of `Job`, `SEAL` and `Epoch` were [renamed later](glossary.md).
+The two `Exchange`s, the two kinds of `Outbox` and the second meanings of `Job`, `SEAL` and `Epoch` were [renamed later](archive/glossary.md).
 Every path in the documents, the README and CONTRIBUTING.md exists, apart from the outputs of commands.

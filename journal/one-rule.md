@@ -49,7 +49,7 @@ A hiccup that ends just after the wait costs its worker two gradients that it wo
 - **A comparison fetched over a choked link came 1 to 3 s late**, in the next exchange. A rate too low for the ring's pace now needs none.
 - **A healthy neighbour was evicted in a flat ring**, on one probe of 12 Mbit/s against 24. Between 25% and 60% it now takes two.
 - **A link that lost a fifth of its packets passed for 60% healthy.** The probe's rate is now divided by 1 + 10 times the share that all its connections resent.
-- **A lossy link cost a healthy worker its place** in two runs of six. [The rule for partitions chose the wrong end](breaking-the-core.md#a-lossy-links-healthy-neighbours).
+- **A lossy link cost a healthy worker its place** in two runs of six. [The rule for partitions chose the wrong end](reviews/breaking-the-core.md#a-lossy-links-healthy-neighbours).
 - **A slow link stopped a ring whose store was down**, as it would have before. The simulator found that as soon as it had slow links. Asking the store after the probe cost 1.6 s in full queues, so it is asked as the probe begins.
 - **Retests cost the ring about a second each** when they compared with other members. They now compare only when that can change the verdict, and begin just after a commit.
 - Convicting a link with no probe, after two rounds, was written and removed unmeasured: a starved process, or the neighbour of a slow machine, would look the same.

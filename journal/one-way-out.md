@@ -1,7 +1,7 @@
 # One way out for residuals
 
 Until `1ce5fb1`, which is the last commit with that code, a residual could move in two ways besides being delivered. `leave()`
-[handed it to a member](leaving.md), and a checkpoint [saved each worker's](residuals-and-checkpoints.md) and dealt them out again.
+[handed it to a member](archive/leaving.md), and a checkpoint [saved each worker's](archive/residuals-and-checkpoints.md) and dealt them out again.
 Together those are an uncoordinated snapshot. They had had over ten fixes, the guarantees listed four cases that still broke
 conservation, and the simulator ran no checkpoint at all.
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Three openings took no secret. Whoever could read etcd saw [the workers' names and addresses](bugs/etcds-values-are-readable.md). Any user of the machine could read [the status page](bugs/the-status-page-has-no-password.md).
-And importing an integration opened [PyTorch's store](bugs/an-integration-opens-a-store-to-strangers.md) to the network. The page now always asks for its password.
+Three openings took no secret. Whoever could read etcd saw [the workers' names and addresses](archive/bugs/etcds-values-are-readable.md). Any user of the machine could read [the status page](archive/bugs/the-status-page-has-no-password.md).
+And importing an integration opened [PyTorch's store](archive/bugs/an-integration-opens-a-store-to-strangers.md) to the network. The page now always asks for its password.
 
 ## etcd
 

@@ -47,7 +47,7 @@ Two of the runs at 16x were frozen whole for about 20 minutes on the way.
 The filter, which helps the small models, *costs* float32 0.33% of test loss here (0.10 to 0.56). So half of the gap at 16x is the holdback's, and the rest is within its interval.
 Our guess is that it acts as a higher rate on a model that already overfits. 16x without the holdback has not run, nor has wav2vec2, which would take about 15 core-hours.
 
-After [stale residuals](after-a-fall.md#writing-it-off) came in, the codec's digest was the same, and we repeated seed 101 at 16x as a check. It wrote nothing off, and gave 43.48% and a loss of 0.9463,
+After [stale residuals](archive/after-a-fall.md#writing-it-off) came in, the codec's digest was the same, and we repeated seed 101 at 16x as a check. It wrote nothing off, and gave 43.48% and a loss of 0.9463,
 for 43.54% and 0.9466. The bits differed, as they did between two launches of the same code: `Job` opened in 6 or 7 rounds, and their number then seeded the rotations.
 
 ## Resuming

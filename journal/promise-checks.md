@@ -18,14 +18,14 @@ they fix a job's settings, and not its timing. Jobs had up to 9 workers, two job
 | the launcher, strangers, a forger in etcd, repeatable bits | 12 | 90 | |
 
 No record had a wrong sum, a checkpoint that was lost or not what its name says, or an exit 0 without its result. Two jobs ended aloud: one by
-[a false `CallMismatch`](bugs/a-save-raises-a-false-mismatch.md), and one after its store forgot (X6). A replica that was frozen in a save exited in place of replaying.
+[a false `CallMismatch`](archive/bugs/a-save-raises-a-false-mismatch.md), and one after its store forgot (X6). A replica that was frozen in a save exited in place of replaying.
 
 Earlier, 89 runs at 51d591d and 47 on the fixes that followed it found these:
 
 - Fixed, and rerun: a job killed in its first save could not start again (but for the instant before the rename), and a worker that woke after the end waited 300 s.
-- Fixed: [an announced restart moved the weights](bugs/an-announced-restart-moves-the-weights.md).
-- Open: [a folder leaves its name on NFS](bugs/a-folder-leaves-its-name-on-nfs.md), [returned members cannot answer a collective](bugs/returned-members-cannot-answer-a-collective.md),
-  and [a zero residual was written off](bugs/a-zero-residual-is-written-off.md). In three jobs with a stream or a sampler of their own, a step's buffers came from a batch that did not count; the cause is not known.
+- Fixed: [an announced restart moved the weights](archive/bugs/an-announced-restart-moves-the-weights.md).
+- Open: [a folder leaves its name on NFS](archive/bugs/a-folder-leaves-its-name-on-nfs.md), [returned members cannot answer a collective](archive/bugs/returned-members-cannot-answer-a-collective.md),
+  and [a zero residual was written off](archive/bugs/a-zero-residual-is-written-off.md). In three jobs with a stream or a sampler of their own, a step's buffers came from a batch that did not count; the cause is not known.
 
 ### Verdicts
 
@@ -82,7 +82,7 @@ No record had a wrong sum of gradients, a checkpoint that was lost or not what i
 
 | seed | what happened | what it is |
 |---|---|---|
-| 1541340 (Accelerate), 1541344 (Fabric) | A frozen worker took a copy from a later epoch, and its next save raised `Unsupported`, blaming a correct script. The others went on. | That it needs a restart was known (P36). [The false error](bugs/a-copy-from-a-later-epoch-blames-the-script.md) is new, and open. |
+| 1541340 (Accelerate), 1541344 (Fabric) | A frozen worker took a copy from a later epoch, and its next save raised `Unsupported`, blaming a correct script. The others went on. | That it needs a restart was known (P36). [The false error](archive/bugs/a-copy-from-a-later-epoch-blames-the-script.md) is new, and open. |
 | 1541323 (`Loader`) | A validation lacked 30 of 120 samples: a worker was killed, and only the sum went on without it. | A wrong number, and a known issue (P81): a worker lost between the loop and its sum. The checker files that as known only after a step with members, and this step was refused. |
 | 1541225 (one run at a time) | The job never started, since the coordinator's port was in use. | The checker's fault: it picks a port, and frees it before the coordinator binds it. This run tested nothing. |
 
@@ -198,13 +198,13 @@ No record had a wrong sum of the gradients that were handed in, or a checkpoint 
 
 | runs | what happened | what it is |
 |--:|---|---|
-| 6 | Rank 0 restarted just as the others ended, and its set-up deleted what the job had saved. In one the job exited 0 with no file at all. A scene now shows that every time, under `ringsum run`. | P8, P59, P87, P91. [Lost data](bugs/a-restart-at-the-end-deletes-the-result.md). The known issues admit it only as "no member answers". Seeds 372866371, 307110437, 293721894, 293721926, 293721938, 32818127. |
+| 6 | Rank 0 restarted just as the others ended, and its set-up deleted what the job had saved. In one the job exited 0 with no file at all. A scene now shows that every time, under `ringsum run`. | P8, P59, P87, P91. [Lost data](archive/bugs/a-restart-at-the-end-deletes-the-result.md). The known issues admit it only as "no member answers". Seeds 372866371, 307110437, 293721894, 293721926, 293721938, 32818127. |
 | 1 | After Ctrl-C in an epoch's short last step, the repeated step counted a batch twice. | P72, P74. A wrong number. The first check had loosened its rule for this, and no known issue had it. `training`, seed 23. |
-| 3 | In a resumed Lightning job, every restart raised `CallMismatch`. | P83, P85. [New](bugs/a-resumed-lightning-job-bars-restarts.md). Seed 587479585, and two reruns. |
-| 3 | A NumPy script raised after its last step, and `ringsum run` exited 0. | P93. [The journal admitted it](bugs/launcher-excuses-what-the-others-cannot-know.md), and the guide said otherwise. Seeds 42276442, 372866391, 293721937. |
-| 1 | A restart gave up on a job that was setting up. | P36. [A fix's cost](bugs/restarts-chase-a-dead-set-up.md). Seed 32818080. |
+| 3 | In a resumed Lightning job, every restart raised `CallMismatch`. | P83, P85. [New](archive/bugs/a-resumed-lightning-job-bars-restarts.md). Seed 587479585, and two reruns. |
+| 3 | A NumPy script raised after its last step, and `ringsum run` exited 0. | P93. [The journal admitted it](archive/bugs/launcher-excuses-what-the-others-cannot-know.md), and the guide said otherwise. Seeds 42276442, 372866391, 293721937. |
+| 1 | A restart gave up on a job that was setting up. | P36. [A fix's cost](archive/bugs/restarts-chase-a-dead-set-up.md). Seed 32818080. |
 
-Three small ones: [a requeue may wait 15 s](bugs/a-requeue-waits-for-the-old-rendezvous.md), [a replica hides why its save failed](bugs/a-replica-that-fails-in-a-save-hides-why.md), and with
+Three small ones: [a requeue may wait 15 s](archive/bugs/a-requeue-waits-for-the-old-rendezvous.md), [a replica hides why its save failed](archive/bugs/a-replica-that-fails-in-a-save-hides-why.md), and with
 `merge=True` the path that a function is given is already a folder, which the guide does not say. Four jobs ended aloud, as X5 and X6 allow. In about 100 runs a worker came back
 too late, or from too far behind, and failed aloud (X14).
 
@@ -277,9 +277,9 @@ No record had a wrong sum, gradient, weight or validation. **Three runs of `save
 
 | seed | what happened | what it is |
 |--:|---|---|
-| 756646736 | A replica restarted as the others ended. Its second process deleted the result and the checkpoint, and the others exited 0. | P8, P59, P91. [Lost data](bugs/a-replicas-restart-after-the-end-deletes-the-result.md), through a gap in that day's fix. Reproduced by itself. |
-| 756646891 | So did rank 0 of a job that was launched with `RINGSUM_START_OVER=1`. It exited 70. | P8. [Lost data](bugs/start-over-lets-a-restart-delete-the-result.md), which no known issue listed. |
-| 756646809 | A job that had saved nothing was told to resume, at every launch. | P6, P65. [New](bugs/a-restart-passes-for-a-checkpoint.md), and loud. Reproduced by itself. |
+| 756646736 | A replica restarted as the others ended. Its second process deleted the result and the checkpoint, and the others exited 0. | P8, P59, P91. [Lost data](archive/bugs/a-replicas-restart-after-the-end-deletes-the-result.md), through a gap in that day's fix. Reproduced by itself. |
+| 756646891 | So did rank 0 of a job that was launched with `RINGSUM_START_OVER=1`. It exited 70. | P8. [Lost data](archive/bugs/start-over-lets-a-restart-delete-the-result.md), which no known issue listed. |
+| 756646809 | A job that had saved nothing was told to resume, at every launch. | P6, P65. [New](archive/bugs/a-restart-passes-for-a-checkpoint.md), and loud. Reproduced by itself. |
 
 Known issues that were met: in 60 runs a worker failed aloud, since it came back after the end or, in two, with a later epoch's copy. Seven jobs with files of their own exited 70, and seven of Lightning
 or Trainer had a short last epoch. One job ended aloud after its store forgot (X6). The README lists each.
@@ -295,7 +295,7 @@ The rest stand. P19 had no check this time.
 
 ### Rules of the checkers that changed
 
-None was loosened. A step with under an eighth of a full one's samples now fails, since [that is fixed](bugs/a-small-step-loses-a-reader.md). The label went five minutes into the campaign, and no run had used it.
+None was loosened. A step with under an eighth of a full one's samples now fails, since [that is fixed](archive/bugs/a-small-step-loses-a-reader.md). The label went five minutes into the campaign, and no run had used it.
 
 ### The reproducers, at ced32ea
 
@@ -303,12 +303,12 @@ None was loosened. A step with under an eighth of a full one's samples now fails
 
 - Six say BAD as written, for reasons that their bugs' files give: `replayed_batches_in_own_sums`, `unequal_micro_batches`, `restart_as_the_job_ends`,
   `stale_gradient_has_counted`, `best_only_script_exits_70` and `replica_close_fails_saved_job`.
-- Two said BAD under that load, and OK in one run each on an idle machine. `restart_can_never_return` [is too slow to come back](bugs/restarts-that-cannot-succeed.md).
+- Two said BAD under that load, and OK in one run each on an idle machine. `restart_can_never_return` [is too slow to come back](archive/bugs/restarts-that-cannot-succeed.md).
   `fault_in_flush_never_recovers`, which asks for a machine to itself, recovered but evicted one healthy worker. That eviction has not been traced.
 
 ## 2027-01-06, briefly at b519996
 
-The same checkers, run by a developer after the last two fixes: 53 runs and 1,142 faults. No sum was wrong, and no file was lost. [Two runs failed](bugs/found-by-the-last-runs.md), so **P74 is broken again**.
+The same checkers, run by a developer after the last two fixes: 53 runs and 1,142 faults. No sum was wrong, and no file was lost. [Two runs failed](archive/bugs/found-by-the-last-runs.md), so **P74 is broken again**.
 
 ## 2027-01-06, at 5d994ba
 
@@ -637,7 +637,7 @@ Other testers' reports of the same day name P43, P48, P64, P82 and P96, in uses 
 
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or a ring of over 18. The plants were not run, and `again` has none. No rule of the earlier checkers changed.
 
-Two of the failures above were traced afterwards: [the four runs of `again`](bugs/an-early-interrupt-makes-a-loops-collectives-anew.md), which are fixed in part, and [a cause of such a write-off](bugs/an-interrupted-join-deletes-the-next-ones-residual.md), which is fixed.
+Two of the failures above were traced afterwards: [the four runs of `again`](archive/bugs/an-early-interrupt-makes-a-loops-collectives-anew.md), which are fixed in part, and [a cause of such a write-off](archive/bugs/an-interrupted-join-deletes-the-next-ones-residual.md), which is fixed.
 
 ## 2027-01-06, the first PyTorch checker, unchanged, at 7e1c683
 
@@ -658,7 +658,7 @@ Two rules were made stricter for this: a refused step excuses only the samples t
 No other sample is missing beyond `lost`. Two streams that resumed on other workers repeated some, within `lost`, which is a known issue. In the 14 runs at 2 bits the gradients were only compared by direction, with no limit.
 
 **One new bug showed, which neither checker looks for.** With a sampler of the script's own, a worker whose task has no batch left is a member of weight 0, to say so. If all of a step's members are such, `last_step.members` is not empty,
-and the optimizer applies its momentum and decay to a gradient of zero, alike on all. That is the rest of [an announced restart's bug](bugs/an-announced-restart-moves-the-weights.md). It happened once in each of four runs,
+and the optimizer applies its momentum and decay to a gradient of zero, alike on all. That is the rest of [an announced restart's bug](archive/bugs/an-announced-restart-moves-the-weights.md). It happened once in each of four runs,
 near an epoch's end: 4410806 and 4411004 after faults, 4410807 after a refused step, and 4411006 after a resume on fewer workers. Those seeds were not run again.
 
 ## 2027-01-06, at db0b7c6
@@ -684,7 +684,7 @@ No step, gradient or collective was given wrongly, and no save was lost. **Three
 
 Each new one was then shown three times with separate processes, and passed three times without its trigger. The code behind both was there at 7b28d76. The first led to a third, also shown three times:
 if Ctrl-C strikes in such a load, its repeat is taken for a real one, and that worker raises "other bits" and is evicted (**P16**).
-Since this check, [P17's](bugs/a-dropped-step-overwrites-the-sums.md) and [P16's](bugs/a-repeated-load-passes-for-a-rollback.md) have been fixed, with [another of P16](bugs/an-interrupt-drops-a-step-and-fetches-no-copy.md). [P49's](bugs/a-restarts-load-calls-the-states-methods.md) stays, and the documents now say so.
+Since this check, [P17's](archive/bugs/a-dropped-step-overwrites-the-sums.md) and [P16's](archive/bugs/a-repeated-load-passes-for-a-rollback.md) have been fixed, with [another of P16](archive/bugs/an-interrupt-drops-a-step-and-fetches-no-copy.md). [P49's](archive/bugs/a-restarts-load-calls-the-states-methods.md) stays, and the documents now say so.
 
 Three more jobs ended aloud, as X6 allows. The known issues that showed were workers that come back too late, own files (8 runs), streams (3), the last epoch of Lightning and Trainer (10), and a validation under Accelerate (1).
 
@@ -735,15 +735,15 @@ The campaign's scripts lack these habits. Each was shown at least twice with wor
 
 | what happens | fault | promises |
 |---|---|---|
-| [A restart deletes the saves of a job that is named by `job=`](bugs/a-restart-cannot-find-a-job-named-in-the-script.md), and all exit 0. | a kill | P8, P59 |
-| [A save's `remove` deletes the files that it has just written](bugs/a-save-removes-its-own-files.md). | none | P8, P59 |
-| [A collective after `catch_up()` is mixed with the one after the step](bugs/a-mean-after-catch-up-takes-anothers-place.md), in silence. | a pause | P6, P52, P56 |
-| [`leave()` and an error pass for a finish](bugs/a-leave-passes-for-a-finish.md), so a launch that does not resume overwrites the checkpoint. | a preemption | P8 |
-| [A streaming script with no `Collectives` raises at its own checkpoint](bugs/a-streaming-scripts-set-up-never-ends.md). | none | P40, P43 |
-| [In a job with no `Collectives`, a restart may delete nothing](bugs/a-job-with-no-collectives-passes-for-ended.md), and so never returns. | a kill | P36 |
-| [A restart raises `CallMismatch` after `StaleGradient`](bugs/a-stale-restart-repeats-its-collectives.md). | a kill | P36, P37 |
-| [A saved link is put where the last one's target was](bugs/a-saved-link-follows-a-dead-one.md). | none | P8 |
-| [A slow save raises if the timeout is infinite](bugs/a-slow-save-overflows-with-no-timeout.md). | none | P43 |
+| [A restart deletes the saves of a job that is named by `job=`](archive/bugs/a-restart-cannot-find-a-job-named-in-the-script.md), and all exit 0. | a kill | P8, P59 |
+| [A save's `remove` deletes the files that it has just written](archive/bugs/a-save-removes-its-own-files.md). | none | P8, P59 |
+| [A collective after `catch_up()` is mixed with the one after the step](archive/bugs/a-mean-after-catch-up-takes-anothers-place.md), in silence. | a pause | P6, P52, P56 |
+| [`leave()` and an error pass for a finish](archive/bugs/a-leave-passes-for-a-finish.md), so a launch that does not resume overwrites the checkpoint. | a preemption | P8 |
+| [A streaming script with no `Collectives` raises at its own checkpoint](archive/bugs/a-streaming-scripts-set-up-never-ends.md). | none | P40, P43 |
+| [In a job with no `Collectives`, a restart may delete nothing](archive/bugs/a-job-with-no-collectives-passes-for-ended.md), and so never returns. | a kill | P36 |
+| [A restart raises `CallMismatch` after `StaleGradient`](archive/bugs/a-stale-restart-repeats-its-collectives.md). | a kill | P36, P37 |
+| [A saved link is put where the last one's target was](archive/bugs/a-saved-link-follows-a-dead-one.md). | none | P8 |
+| [A slow save raises if the timeout is infinite](archive/bugs/a-slow-save-overflows-with-no-timeout.md). | none | P43 |
 
 ### Verdicts
 
@@ -771,7 +771,7 @@ No step, gradient or collective was given wrongly, and no save was lost. **Four 
 |---|---|---|
 | `talk` 854770883 | A save went on without a worker that was cut off, in a view of one. Its member was killed, and the job never went on. The save is there. | P4, P37. The known issue of answers that die with a short view. |
 | `sum` 854770977 | One of five workers was frozen and evicted, and the other four left or closed. The fifth woke, and raised that the job had finished. All were restarted, and began a new job at step 0. The checker took the two jobs for one, and reported P9, P40 and P46. | P36, and P8's known issue that a run which exits 0 has finished, so that the next need not resume. Checked apart, the jobs' 567 and 236 steps show only that worker's error. |
-| `sum` 854771011 and 854771017 | Three restarts came to a rollback before their first gradient. That load was ignored, called the state's methods, and listed no write-off, though the others listed one. All had the same weights. | P49, as before. **P33. [New](bugs/a-restarts-rollback-lists-no-write-off.md), and open.** The code was there at d4c1f8f. |
+| `sum` 854771011 and 854771017 | Three restarts came to a rollback before their first gradient. That load was ignored, called the state's methods, and listed no write-off, though the others listed one. All had the same weights. | P49, as before. **P33. [New](archive/bugs/a-restarts-rollback-lists-no-write-off.md), and open.** The code was there at d4c1f8f. |
 
 The new finding's test failed at its last line in 80 of 80 runs on four busy cores, and passes without its trigger.
 
@@ -802,8 +802,8 @@ Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a G
 |---|---|---|
 | the reproducers | 0e806b9 | 152 of 158 say OK. The same six say BAD as written, for the reasons in their bugs' files. |
 | the plants of `make faults` | 7244c36 | All were caught. |
-| its labs, on 12 shared cores where they ask for 16 | 7244c36 | Stopped after 19 of 24. Two found [a missing write-off](bugs/a-last-commit-leaves-a-residual-unannounced.md). Three had four late recoveries, at load averages of up to 260, which were not traced. |
-| its labs again, with that fix, the same seeds and 32 cores | 37393a0 | 1,008 faults, and no wrong answer. **One lab failed**, by [a late recovery](bugs/an-interrupted-leave-repeats-the-flush.md). |
+| its labs, on 12 shared cores where they ask for 16 | 7244c36 | Stopped after 19 of 24. Two found [a missing write-off](archive/bugs/a-last-commit-leaves-a-residual-unannounced.md). Three had four late recoveries, at load averages of up to 260, which were not traced. |
+| its labs again, with that fix, the same seeds and 32 cores | 37393a0 | 1,008 faults, and no wrong answer. **One lab failed**, by [a late recovery](archive/bugs/an-interrupted-leave-repeats-the-flush.md). |
 
 `make rehearsal` was not run on this code.
 
@@ -968,7 +968,7 @@ Someone who wrote none of the code ran two campaigns of 240 s side by side, with
 | run | promise | what happened |
 |---|---|---|
 | `job_replicas` 986665023 | J3 | **With `loss_scale=1024` on whole replicas, a replica's gradient counted 1,024 times** in 8 updates. They are exactly those in which its first process had no batch and another had. That process calls `begin(None)`, whose scale is 1, and `ReplicaExchange.begin` takes the first process's scale for all. It needs no fault: in one of three further runs, which had only requests to save and pause, an epoch's short last step did the same. |
-| `talk` 786424816 | P32, reported as P9 | After a resume from an exact checkpoint, a step that was held up by cuts and made in a new ring had other compressed bits than before the restart. All four workers agreed each time, and the exact tensors were right. [The new ring had forgotten the holdback](bugs/a-new-ring-forgot-the-holdback.md), which is fixed. |
+| `talk` 786424816 | P32, reported as P9 | After a resume from an exact checkpoint, a step that was held up by cuts and made in a new ring had other compressed bits than before the restart. All four workers agreed each time, and the exact tensors were right. [The new ring had forgotten the holdback](archive/bugs/a-new-ring-forgot-the-holdback.md), which is fixed. |
 | `training` 786424797 | P72 | Ctrl-C inside `backward()` ended the job aloud, where the guide says to repeat the passes. It seems to have struck the collective that shares the buffers, which the repeat then found closed. |
 | `sum` 786424818 | P36 | A worker's `join` was interrupted twice, and the job was then bootstrapped anew. Its next `join` refused its overwritten state, and asked for a restart. The code means that, and the checker does not allow it. |
 
@@ -1094,7 +1094,7 @@ At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one
 
 ### Flaws of the checkers
 
-[Someone else has reviewed](changed-tests-of-the-last-fixes.md) those of P33, the stalls, the flush and a step's date. A third reader has read that of P49, above, which is laxer only for a late joiner's loads in its set-up, and the larger `hangs_after_a_copy`.
+[Someone else has reviewed](reviews/changed-tests-05bbfdc9-to-b282b858.md) those of P33, the stalls, the flush and a step's date. A third reader has read that of P49, above, which is laxer only for a late joiner's loads in its set-up, and the larger `hangs_after_a_copy`.
 
 | flaw | now |
 |---|---|
@@ -1110,7 +1110,7 @@ At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one
 
 ### The four scripts that were cut off
 
-[Four attacks on `join`](breaking-the-core.md) had hit their limit of 150 s. None had hung. The same scripts, under `auto` and with no such limit, all exited 0 with equal weights at 05bbfdc9, on four overloaded cores.
+[Four attacks on `join`](reviews/breaking-the-core.md) had hit their limit of 150 s. None had hung. The same scripts, under `auto` and with no such limit, all exited 0 with equal weights at 05bbfdc9, on four overloaded cores.
 
 | script | steps by 150 s, then and now | of | took | why |
 |---|--:|--:|--:|---|
@@ -1138,8 +1138,8 @@ One bug broke all four: past discards were in the digest on which members vote, 
 
 Another check followed its five leads on real processes:
 
-- `StaleGradient.counted` was true for a call that had abstained. It repeated, and is [fixed](bugs/an-abstainer-hears-that-it-counted.md).
-- A `state_dict()` said `exact` before a dropped part of a residual was listed. It repeated, and is [fixed](bugs/a-dropped-residual-is-listed-late.md).
+- `StaleGradient.counted` was true for a call that had abstained. It repeated, and is [fixed](archive/bugs/an-abstainer-hears-that-it-counted.md).
+- A `state_dict()` said `exact` before a dropped part of a residual was listed. It repeated, and is [fixed](archive/bugs/a-dropped-residual-is-listed-late.md).
 - If every holder of the state calls `take_copy()` at once, the ring stands still past `step_timeout`. All then get `JoinError` at `join_timeout`.
 - Interrupts every 10 to 30 ms stalled 10 of 20 jobs, and one every 0.7 s none of 4. It repeated in 1 of 2, where a joiner failed since its donor was interrupted. A donor refuses for 10 s after that. It is [open](bugs/an-interrupted-donor-fails-its-joiner.md).
 - Outside lockstep, with `straggler_wait=inf`, reset links changed later bits in one run. Two more runs, with 101 resets, did not.

@@ -6,7 +6,7 @@ validation loss 4x sooner.
 ## The results
 
 `make bench-pytorch` trains [the speech example](../examples/speech/train.py)'s 876,000 parameters on 8 workers for 200 steps, on links of 89 Mbit/s.
-Compute took 116 ms a step, on 20 cores. This is one run with one seed, from before lockstep. [The benchmarks](figures-of-earlier-builds.md#through-pytorch) have the full size.
+Compute took 116 ms a step, on 20 cores. This is one run with one seed, from before lockstep. [The benchmarks](archive/figures-of-earlier-builds.md#through-pytorch) have the full size.
 
 | | ms a step | validation loss | steps to Gloo's loss | sooner |
 |---|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Where a healthy PyTorch step waits
 
 At 1.2e9 values a step exposed 0.1 s on the CPU and about 1 s through the simulated device. We had blamed the memory's bandwidth.
-[The benchmarks](figures-of-earlier-builds.md#through-pytorch) have the runs. All are from a 32-core EPYC with AVX2, whose host was often busy.
+[The benchmarks](archive/figures-of-earlier-builds.md#through-pytorch) have the runs. All are from a 32-core EPYC with AVX2, whose host was often busy.
 
 ## The timeline
 

@@ -43,7 +43,7 @@ all of it would be exposed. We chose time. The two-buffer form was not built.
 ## History
 
 The bounds below, and the third file above, have since been replaced: see [catch-up](catch-up-as-a-state-machine.md) and
-[leaving](leaving.md).
+[leaving](archive/leaving.md).
 
 The first design had each owner keep its stripe of every step, and send a spare copy elsewhere. Two
 observations replaced it.

@@ -95,7 +95,7 @@ modelled ring and states up to 14.4 GB.
 
 ## Measured
 
-The table is in [the docs](figures-on-copies-and-slow-links.md). The rows of 256 without oversubscription, and the first run
+The table is in [the docs](archive/figures-on-copies-and-slow-links.md). The rows of 256 without oversubscription, and the first run
 of 1,000 and of PyTorch, are of `dddfe7c`, whose benchmark killed the rack one worker at a time. The second runs, and
 the oversubscribed row, are of `7391060`. The old code was not run beside them, since it cannot run this benchmark.
 

@@ -63,7 +63,7 @@ By default etcd keeps every old value, and takes no write beyond 2 GiB. These we
 
 So it holds about 79,000 changes. A machine lost each day writes 20 MB a year. The worst lasting case is a worker that is evicted and admitted every minute, which fills it in four weeks.
 
-We at first did not compact, and [now do so only near the quota](bugs/a-jobs-own-writes-fill-etcd.md). That drops the history of every user of that etcd. Members read `/metrics` every 2 s anyway, so the ring's first
+We at first did not compact, and [now do so only near the quota](archive/bugs/a-jobs-own-writes-fill-etcd.md). That drops the history of every user of that etcd. Members read `/metrics` every 2 s anyway, so the ring's first
 member warns from half of the quota, and at each further tenth. So does the doctor. In that worst case two weeks are then left.
 
 No recent etcd could be run: Debian has 3.4.23, and conda-forge 3.4.16. The documented user was tried on 3.4.23, and 3.5.28's hidden member list still only through a proxy. etcd's issue 21663 says that 3.5.29 lists

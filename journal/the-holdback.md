@@ -42,7 +42,7 @@ Speech alone would have had us ship the fourth row. On text, filtering float32's
 later ones and all alike, so their holdback swamped the next hundred steps. Hence the wait, which was chosen on that one model. Feedback stays at 0.2 until then, so a job's first
 100 steps are much as they were.
 
-The holdback is only a label on part of the owner's residual. It is in no file, message or vote, and a new ring forgot it, so conservation and recovery needed no change. [A ring of the same members now keeps it](bugs/a-new-ring-forgot-the-holdback.md).
+The holdback is only a label on part of the owner's residual. It is in no file, message or vote, and a new ring forgot it, so conservation and recovery needed no change. [A ring of the same members now keeps it](archive/bugs/a-new-ring-forgot-the-holdback.md).
 
 ## It offsets the harm more than it removes it
 
@@ -53,7 +53,7 @@ So gaps below zero do not mean that compression is free: against a float32 job w
 
 A release hides part of a fall from the watch on spikes. At 1 bit we first shrank by 0.55, which is what the error there calls for, and a decaying spike then left up to 3.8 times the usual error.
 So no width shrinks below 0.79, and flushes start at 7 times a step's noise and not 8. Over 150 spikes at each of 1 and 2 bits, that left no bad or late step, but its neighbours in the
-sweep left up to three late flushes. [The limit is still a cliff](after-a-spike.md#what-is-left). After the runs above, a release was also capped at its input's energy: it had made a 32-fold fall flush at 32 bits, not 8.
+sweep left up to three late flushes. [The limit is still a cliff](archive/after-a-spike.md#what-is-left). After the runs above, a release was also capped at its input's energy: it had made a 32-fold fall flush at 32 bits, not 8.
 
 ## On fresh seeds
 

@@ -1,6 +1,6 @@
 # The real day
 
-**The problem.** [The rehearsal](rehearsal.md) had even batches, one backward pass a step, a folder on disk and a death every five minutes. It kept 93%, and said little about a preemptible fleet.
+**The problem.** [The rehearsal](archive/rehearsal.md) had even batches, one backward pass a step, a folder on disk and a death every five minutes. It kept 93%, and said little about a preemptible fleet.
 
 `make rehearsal` is now a `Job` on S3 in two halls, whose line is four links wide. A step has four batches of bucketed speech, which differ in cost and in the size of their gradients.
 A machine goes every 10 s: 70% with a warning of 30 s, and the rest in silence. Once a third are warned together, and are replaced 30 s after they have gone. The earlier events remain, and the earlier form is the row `even`.

@@ -13,7 +13,7 @@ The row with ten flushes gave **+0.57% ± 0.62** on its eight.
 `make accuracy STUDY=recognizer OPTIONS="--first-seed 201"` runs it.
 
 The later seeds do not replace the first. With no option the gate runs seeds 101 and up, and its last result on those is a failure.
-It has not run on either set since [widening](widening.md) and [even blocks](even-blocks.md), for which four cores were free for two hours.
+It has not run on either set since [widening](archive/widening.md) and [even blocks](archive/even-blocks.md), for which four cores were free for two hours.
 
 ## What it costs
 

@@ -81,4 +81,4 @@ A batch that fails twice gets a second opinion, from a worker that first repeats
 | what the first four steps expose | 6.9, 5.2 | 2.7, 2.8 |
 
 Workers that hold the same state already fetch nothing. But the rehearsal's script does not seed its weights, so the copy is needed, and its floor is 3.8 s.
-The first four steps still expose 0.7 s each. We suspect the sparse embedding, which [travels wide at first](hiding-the-sum.md#time), and did not trace it.
+The first four steps still expose 0.7 s each. We suspect the sparse embedding, which [travels wide at first](archive/hiding-the-sum.md#time), and did not trace it.

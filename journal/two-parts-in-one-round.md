@@ -1,7 +1,7 @@
 # Hiding the sum: two parts in one round
 
 **The problem.** With four micro-batches, only the last backward pass hides the sum. In the reference job that is 0.25 s of the wire's 0.48, so goodput cannot pass 86.7% at 16x.
-[`carry`](hiding-the-sum.md) hid the rest, but cost 0.6% of a speech model's loss, and needed votes, loans and a test for spikes.
+[`carry`](archive/hiding-the-sum.md) hid the rest, but cost 0.6% of a speech model's loss, and needed votes, loans and a test for spikes.
 
 ## The floors
 

@@ -26,7 +26,7 @@ The simulator used to keep refusals and a forgetful store apart, and now draws t
 
 Each write is a transaction of redb. A disk that is restored from a backup would look current, which is worse than an empty one. So each write also leaves its number
 in shared memory, which outlives the process and is in no backup. Without that seal, as after a reboot, the table is served but doubted, as a restarted etcd's is, and a
-majority of the ring must confirm it. A start also breaks the seals of [the coordinator's other disks](attacks-on-the-cores-fixes.md#two-rings-from-a-disk-that-was-away).
+majority of the ring must confirm it. A start also breaks the seals of [the coordinator's other disks](reviews/attacks-on-the-cores-fixes.md#two-rings-from-a-disk-that-was-away).
 
 ## What it costs
 

@@ -4,7 +4,7 @@ The README's known issues were gone through, with those that the checks had left
 
 ## A restart entered its script's second job
 
-This one was on no list. [Its old entry](bugs/a-restart-enters-the-second-job.md) named `career.py` as the fix, and the redesign had removed that. Its verdict rested on a test of lockstep, where nobody restarts alone.
+This one was on no list. [Its old entry](archive/bugs/a-restart-enters-the-second-job.md) named `career.py` as the fix, and the redesign had removed that. Its verdict rested on a test of lockstep, where nobody restarts alone.
 With `join`, three workers ran two like jobs, and one was killed in the second. Its restart printed 1000 as the first job's result, for 5, and raised nothing.
 
 Each worker now counts the runs with its coordinator, job and settings that its script has entered, and finished. One that has entered fewer than another has finished is refused, by a member or at the rendezvous.

@@ -22,4 +22,4 @@ Smaller ones:
 - A `Job` reads data with `RANK=0` and `WORLD_SIZE=1`, or lhotse and WebDataset would split it again.
 - `sys.last_value` tells a crash from an end at exit, which decides whether a residual is kept.
 - Unless it is given `is_whole=`, a `Loader` loads one batch on every worker and compares them. That can only refuse.
-- A `Job` [reads a few items](the-last-silent-errors.md#other-data-of-the-same-length) at its launch, and compares them. That too can only refuse.
+- A `Job` [reads a few items](silent-errors-above-the-core.md#other-data-of-the-same-length) at its launch, and compares them. That too can only refuse.

@@ -31,4 +31,4 @@ Workers that separate launches start, each claiming the whole job, used to meet 
 set `RINGSUM_JOB`. `tests/core/test_launchers_variables.py` has every mix.
 
 Ranks that no such launcher starts are named after `MASTER_ADDR` and `MASTER_PORT`, with the host's name in place of loopback. A process group without those is
-named after rank 0's process. [Before that](attacks-on-the-cores-fixes.md), two such experiments in one allocation still met.
+named after rank 0's process. [Before that](reviews/attacks-on-the-cores-fixes.md), two such experiments in one allocation still met.

@@ -2,7 +2,7 @@
 
 **Partly fixed.**
 
-**Found by.** Drawn scripts of cuts in the simulator, after [three other causes](a-cut-evicts-a-healthy-neighbour.md) were fixed.
+**Found by.** Drawn scripts of cuts in the simulator, after [three other causes](../archive/bugs/a-cut-evicts-a-healthy-neighbour.md) were fixed.
 
 **How it showed.** Two members were cut off, and came back one after the other, near `heartbeat_timeout`. A healthy neighbour was evicted in 12 schedules of 100.
 

@@ -11,7 +11,7 @@
 **Fix.** The checkpoint records that an evaluation is owed. Trainer's resume makes it before any step, and obeys an early stop. Lightning's makes the validation and the epoch's end.
 Putting Trainer's save off until after the evaluation was weighed. An evaluation that crashes would then cost a checkpoint that DDP keeps.
 
-**Left.** A Lightning script with its own `on_train_epoch_end`, or that monitors a mean over the training steps; Lightning 2.4; and Trainer's `on_epoch_end` callbacks. Such a hook would find empty the lists that the epoch's steps fill, and one that stacks such a list would fail every restart. For [that reason](an-owed-evaluation-lacks-its-epoch.md) Trainer also makes no evaluation if one callback of the script's follows both the training and the evaluations.
+**Left.** A Lightning script with its own `on_train_epoch_end`, or that monitors a mean over the training steps; Lightning 2.4; and Trainer's `on_epoch_end` callbacks. Such a hook would find empty the lists that the epoch's steps fill, and one that stacks such a list would fail every restart. For [that reason](../archive/bugs/an-owed-evaluation-lacks-its-epoch.md) Trainer also makes no evaluation if one callback of the script's follows both the training and the evaluations.
 
 **Cost.** None in a step.
 

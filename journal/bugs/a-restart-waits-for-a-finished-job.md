@@ -24,7 +24,7 @@ saves under `is_leader` after rank 0 has been away, which now fails the job.
 (`test_a_worker_that_is_behind_in_a_collective_is_told_that_the_job_has_finished`). A member that closes on its way to an
 error now notes that, apart from a finish, so the restart no longer waits for a job that has failed either
 (`test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed`). Such a `close()` now waits up to 2 s for a store
-that is down. If the members are killed, or leave a `with` block by an exception, it [ends after 5 s](a-restart-waits-for-a-killed-job.md).
+that is down. If the members are killed, or leave a `with` block by an exception, it [ends after 5 s](../archive/bugs/a-restart-waits-for-a-killed-job.md).
 A worker that had slept through two views was not told, since it looks nothing up while it takes itself for a member. It
 now asks the same after its read of the store
 (`test_a_worker_that_wakes_after_the_end_is_told_so_though_another_is_still_frozen`). Under load a restarted Trainer was

@@ -8,7 +8,7 @@
 
 **Cause.** ringsum is never told of that file. With `model.save`, step 40 is kept.
 
-**Tried.** [Refusing such a restart](step-0-overwrites-a-checkpoint.md) also barred scripts that write a name for each step.
+**Tried.** [Refusing such a restart](../archive/bugs/step-0-overwrites-a-checkpoint.md) also barred scripts that write a name for each step.
 
 Then a restart that had heard of no earlier step wrapped `torch.save`, and moved an older file aside. That kept step 40, and was undone:
 

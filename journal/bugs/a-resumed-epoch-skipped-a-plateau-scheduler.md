@@ -10,7 +10,7 @@
 
 **Fix.** The restart ends with the epoch's batches, if the metric is there. A checkpoint from an epoch's end comes before that scheduler's step, so it records the step's metric, and the resume makes the step. One from the epoch's last validation gets its metrics back.
 
-**Left.** The step is lost where [the epoch's end is skipped](a-kill-in-an-epochs-evaluation-skips-it.md), after a last validation if a mean over the training steps is monitored, after [a save that precedes its metric](a-resume-stepped-on-an-old-metric.md), and at an epoch's end for a subclass of `ReduceLROnPlateau`, which may not count its steps. The case `AnEpochsOwnEndAfterItsLastBatch` is expected to fail.
+**Left.** The step is lost where [the epoch's end is skipped](a-kill-in-an-epochs-evaluation-skips-it.md), after a last validation if a mean over the training steps is monitored, after [a save that precedes its metric](../archive/bugs/a-resume-stepped-on-an-old-metric.md), and at an epoch's end for a subclass of `ReduceLROnPlateau`, which may not count its steps. The case `AnEpochsOwnEndAfterItsLastBatch` is expected to fail.
 
 **Cost.** None.
 

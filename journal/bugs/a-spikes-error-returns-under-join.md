@@ -34,10 +34,10 @@ By the same bound, no codec can both keep a large spike at 2 bits and keep its e
 
 | tried | result |
 |---|---|
-| [Letting the residual wait](../after-a-fall.md#letting-it-wait) | The error moved into a checkpoint's flush, and spoilt the saved model. Undone. |
-| [Letting it wait for 32 steps in a widened tensor](../steps-of-unequal-size.md#what-failed) | The same error came later. Not kept. |
+| [Letting the residual wait](../archive/after-a-fall.md#letting-it-wait) | The error moved into a checkpoint's flush, and spoilt the saved model. Undone. |
+| [Letting it wait for 32 steps in a widened tensor](../archive/steps-of-unequal-size.md#what-failed) | The same error came later. Not kept. |
 | A job's first step as float32 | After 1e6 in that step, the worst error was 0.66 times a sum. After two such steps it was 5.7e5. Not kept: every job would send 16 times the bytes in its first step, and only this one check was run on it. |
-| Twelve flushes at 32 bits after a rise's fourth step (47f06614) | They could not see the rise end, so they let the next burst be quantized. They also [followed a sparse table's first steps](a-sparse-table-passed-for-a-rise.md). Undone. |
+| Twelve flushes at 32 bits after a rise's fourth step (47f06614) | They could not see the rise end, so they let the next burst be quantized. They also [followed a sparse table's first steps](../archive/bugs/a-sparse-table-passed-for-a-rise.md). Undone. |
 
 `tuning={"stale_above": 16}` writes the error off instead.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `p.grad += ...` between two summed passes made the wrapper raise `Diverged`. Under the hook, an addition to a few values stayed on its own rank, in silence.
 
-**Cause.** Since [only what a pass adds is sent](summed-passes-were-compressed-again.md), all must hold the same earlier passes. Both compared only a sample of those.
+**Cause.** Since [only what a pass adds is sent](../archive/bugs/summed-passes-were-compressed-again.md), all must hold the same earlier passes. Both compared only a sample of those.
 
 **Fix.** Both compare a checksum of all of it, and average it if it differs. A plain sum of words missed equal values in other rows, so each word has a random factor. Shards are left alone, as under HSDP. **Still open:** a worker that alone clears a `.grad` stops the wrapper, since that also looks like a discard which the others did not make.
 

@@ -10,7 +10,7 @@ never restarted, so the older view is trusted. The other side of a cut among the
 
 **What workers can see.** One that knows the lost view already finds the store behind it, and treats that as a store that forgot. Those of the other side
 never saw the write, so for them no revision or view goes backwards. And a first view needs a majority of the ring in any case, but for a `min_workers`
-of half or less, a collective's short view, or [refusals](refusals-while-the-store-forgets.md).
+of half or less, a collective's short view, or [refusals](../archive/bugs/refusals-while-the-store-forgets.md).
 
 **A wrong proof that no fix was possible.** It said that afterwards etcd looks just as if Y had restarted with a good disk. That overlooked X, which still
 holds the lost write. A reader counted X as a witness because it had not restarted, and never asked what it held.

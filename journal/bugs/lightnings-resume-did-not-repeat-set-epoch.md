@@ -8,7 +8,7 @@
 
 **Cause.** Lightning skips that hook inside an epoch, and ringsum wrote only the attribute.
 
-**Fix.** The mark has the call's number, and the resume repeats the call. A script that saves state of its own needs `resume_in_epoch=True` for that, since [the call may wipe what it has loaded](lightnings-set-epoch-wiped-a-loaded-place.md).
+**Fix.** The mark has the call's number, and the resume repeats the call. A script that saves state of its own needs `resume_in_epoch=True` for that, since [the call may wipe what it has loaded](../archive/bugs/lightnings-set-epoch-wiped-a-loaded-place.md).
 
 **Cost.** None.
 

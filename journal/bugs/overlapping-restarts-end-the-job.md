@@ -24,4 +24,4 @@ and the script `a_grown_ring_survives_a_death_with_a_doubted_store` passes. The 
 
 **Cost.** The coordinator has one more request. This trusts clocks to agree to 1 part in 500, and to run while a process is paused.
 
-**Attack.** It was read. [A standby coordinator](a-standby-store-passes-for-an-alibi.md) fooled most members, which is fixed. The reason to give up the rest is sound.
+**Attack.** It was read. [A standby coordinator](../archive/bugs/a-standby-store-passes-for-an-alibi.md) fooled most members, which is fixed. The reason to give up the rest is sound.

@@ -4,8 +4,8 @@
 that were listed here now have files of their own.
 
 - One run under random faults raised `CallMismatch` in a script that makes the same calls everywhere. Several causes of a false mismatch have
-  been fixed since, as in [a save](a-save-raises-a-false-mismatch.md) and [a replay](a-replay-skips-a-save-of-one-other.md), but none is shown to be that one.
-- [A joiner once had no state for 120 s](a-joiner-had-no-state.md).
+  been fixed since, as in [a save](../archive/bugs/a-save-raises-a-false-mismatch.md) and [a replay](../archive/bugs/a-replay-skips-a-save-of-one-other.md), but none is shown to be that one.
+- [A joiner once had no state for 120 s](../archive/bugs/a-joiner-had-no-state.md).
 
 Seen once each, on a machine that was far overloaded:
 

@@ -1,4 +1,4 @@
-//! Known issues. Each test is expected to fail: see journal/breaking-the-core.md and journal/bugs.
+//! Known issues. Each test is expected to fail: see journal/known-issues.md.
 
 use ringsum_sim::sweep;
 

@@ -199,7 +199,7 @@ impl Level {
             let levels = Level::available();
             // Forces a backend, to compare its bits or time with another's. It gains no speed, and
             // is off since the first is the fastest: the portable one took some 200 memcpys, and
-            // AVX2 seven. Set it only in tests and benchmarks. See journal/codec-speed.md.
+            // AVX2 seven. Set it only in tests and benchmarks. See journal/archive/codec-speed.md.
             let wanted = std::env::var("RINGSUM_SIMD").unwrap_or_default();
             *levels.iter().find(|level| level.name() == wanted).unwrap_or(&levels[0])
         });

@@ -80,3 +80,21 @@ Agents give their workers `RINGSUM_JOB`, so they are not affected. Workers that 
 | aliases in the store | An address passes to another pod, and the alias is stale. |
 
 A waiting worker could look for a live rendezvous whose rank 0 listens at its master's address, and move there. That needs a `join` that restarts under another name, and was not built.
+
+## The rules in 0.3.0
+
+- Without `--launch`, all hosts need the same command. One that has succeeded runs again only on more than half of `--hosts`.
+- With `--launch`, each host may have its own command, unless different `srun`s start them. It may change only after a reboot.
+
+A job of `join` fails if a signal ends rank 0's script after it has closed its rings, while the others still run.
+A worker is killed if it has not heard of its `Job`'s pause after 30 s, or is a minute late for the next `Job`.
+
+Agents wait 30 minutes for `--min-hosts`. An hour of running starts the count of restarts afresh. Drains and lost hosts count as restarts only after a `Job`:
+
+A script's own error after its `Job` fails the launch. If a script that is needed was lost or cut off instead:
+
+| when | what happens |
+|---|---|
+| a restart is left | The script runs again, on that rank alone, or on all the hosts that are left. So make an export safe to repeat. |
+| fewer than `--min-hosts` are left, or a signal or a drain was the cause and no restart is left | The agents exit with 75, and the same command finishes the work. `job.sbatch` requeues, except after a drain with no restart left. |
+| no restart is left | The launch fails, and says to run the command again. The `Job`'s last checkpoint is safe. |

@@ -33,3 +33,9 @@ A function that always drops shards makes every save bad, so a previous file is 
 
 Each restart [kept one more file](bugs/each-restart-keeps-one-more-save.md) wherever ringsum could not tell that a later run had gone on from it. A label in the saved state would have needed a new format, and scripts that save that state.
 `resumed_from=` would not reach a framework's saves, or `best.pt`. `RINGSUM_KEEP_REPLACED` reaches all of them. It is off by default, because the oldest kept file may be all that is left of another run.
+
+## The rules in 0.3.0
+
+By default ringsum thins only two kinds to three: this run's own saves that something has changed, and saves that plainly hold the weights from which a later run began. The latter needs extended attributes, which NFS has from 4.2.
+
+A draft that a kill has left may be the newest checkpoint, so it stays until the next save of its name has succeeded. If the disk lacks room for both, the draft goes first only if an earlier save is there. Otherwise the new save fails.

@@ -22,7 +22,7 @@ forward pass is then free.
 | the store is down | stop anyway, and stall until it is back | read it first, which costs a round trip |
 
 The margin of six and the floor of 0.25 s were chosen by reasoning, and not tuned. The evidence for them is that the runs
-in [the docs](../docs/failure-detection.md#measured) bypassed every victim and nobody else.
+in [the figures](archive/figures-on-late-and-frozen-workers.md) bypassed every victim and nobody else.
 
 ## What went wrong on the way
 
@@ -50,3 +50,21 @@ changed its view once, and kept them all. We did not repeat the benchmark of 256
 ## Refused connections
 
 A worker outside the ring takes all members for dead only while a challenge that it has left in the store goes unanswered.
+
+## The rules in 0.3.0
+
+Members watch each other in groups of about four. The ring goes on early only if a member's whole group has missed it for six times the recent jitter, and the store is up.
+
+- At most 3% of the ring, or one machine's workers, are bypassed so soon. A quarter of the ring gets 2 s, as does a rack whose uplink may be queueing.
+- A partition between two workers that both reach the rest takes `heartbeat_timeout`.
+- The bypass starts 3 s after the first step.
+- A large process can stand still for 0.3 s in `fork()`, and is then bypassed too.
+
+| what is stuck | what happens |
+|---|---|
+| the script | It is evicted after `step_timeout`. |
+| a thread of ringsum's, on a device or on the disk under `state_dir` | The worker fails after `step_timeout`, and at least 6 s. Its process may have to be killed. |
+| a member that copies its state for a joiner | After `step_timeout` the joiner asks another. |
+| a link that breaks in four rings with no step between them | One end is evicted. |
+
+Unless it has failed, a worker stays if `min_workers` needs it, and calls raise `StepAborted`.

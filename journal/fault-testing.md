@@ -344,7 +344,7 @@ Judged by a reviewer who had written none of them. Each forgery named here passe
 | `brief-pause` only in rings that wait | Follows from a documented change: a ring that may skip evicts a frozen worker in about 0.3 s. `test_bypass.py` covers those. |
 | the checker allows five skips in a row | New, and looser than the documented two. The always-late test holds that figure: it fails with three planted. |
 | the always-late and full-backlog tests | As strict as the documents. The backlog grew to 256 MiB, and its test keeps the same slack of one step. |
-| `stall` in place of `slow-compute` among spikes | Right. With 2e6 values, a trainer that hung for half of `step_timeout` was evicted at step 167, which only a full backlog can cause. That is [documented](../docs/late-workers.md), and no other promise broke. So `slow-compute` suits a ring that skips only while the backlog has room. |
+| `stall` in place of `slow-compute` among spikes | Right. With 2e6 values, a trainer that hung for half of `step_timeout` was evicted at step 167, which only a full backlog can cause. That is [documented](../docs/failures.md), and no other promise broke. So `slow-compute` suits a ring that skips only while the backlog has room. |
 | a gradient is stale after an interrupted call | As strict: the same assertions, and the store now goes down before the call. |
 | slow links at both timeouts; no bystander in a split; a NaN under `ddp_hook` | Stricter, stricter, and a documented change. |
 | `test_frameworks.py`, `loader_training.py` | Stricter: every old assertion stays, and all must end at one step. |
@@ -516,7 +516,7 @@ test lost the shared last try. It now runs at three tries too (`94fef30`). The b
 At `dd53e56`, 13 of 24 labs broke a promise. In 10, a worker that loaded a checkpoint while it replayed dated the write-off by the job's step, and not
 by its own. In 7, a recovery was late, at up to 10.7 s, since each interrupted call stopped the ring and a flush started over
 ([the mend](interrupts.md#taking-the-gradient-back)). Two were mistakes of the checker and the lab. With the same seed at `e056889`, 3 did:
-[the docs](../docs/faults.md) list them.
+[the figures](archive/figures-on-faults.md) list them.
 
 The two late recoveries look like the checker's mistake. In those labs a flush that no fault disturbed took a median of 2.6 and 4.2 s, and 2.6 s in
 the labs of that size without signals. The bound is to include one step, but the checker measures that on the steps before the fault. `68f4268`, below, mends that.

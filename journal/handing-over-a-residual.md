@@ -107,3 +107,18 @@ The simulator allows a leaver two sums before its flush or its hand-over. Four o
 - An heir that cannot reach a leaver keeps its parts, so they are written off when the leaver's time runs out.
 - A pause waits for a hand-over, since heirs say in their notes that one is under way. A periodic save does not, and is then not exact.
 - The simulator has no discards. `tests/core/test_handing_over.py` covers those on real workers.
+
+## The rules in 0.3.0
+
+The members *inherit* the residual of a worker that calls `leave()`. Up to 64 of them, near the leaver if possible, each add a part to their own. It travels while the wire is idle, and at full speed after half of the leaver's `timeout`.
+An heir holds at most an eighth of a gradient, or 256 MiB. Each part is the leaver's until a step commits in which its heir has added it, which adds one rounding to the bound.
+
+| if | the parts that are left |
+|---|---|
+| an heir dies | go to other members |
+| the leaver dies | go to its restart, or are written off after `write_off_after` |
+| the leaver is cut off | are offered until its `timeout`, or `write_off_after` if that is sooner |
+| too few members are left | come back into the ring with the leaver, which stays as one that is needed |
+| time runs out, or the job ends | are written off, with an estimated norm |
+
+No checkpoint is exact until the hand-over has ended. A `Job`'s pause waits up to a minute for that.

@@ -22,3 +22,12 @@ The last job's files stay until another starts.
 thus keeps a residual of up to 4e6 values, and the reference job needs 14 GB.
 
 **Tests.** `tests/core/test_leftover_residuals.py`.
+
+## The rules in 0.3.0
+
+A cancelled job leaves its files. The next worker on that machine removes them once that job's workers are all gone, or after a day if they do not answer. A job's own files stay for at least `write_off_after`.
+Those of 0.1.0 stay until you remove them.
+
+A worker refuses to start if a link, or another user's file, has the name of its own in `state_dir`. Jobs that share a
+`state_dir` should have different names. If two of one name run at once, on different coordinators, the second
+takes other files. It does so too if the other's worker is down, as long as that one's coordinator takes connections.

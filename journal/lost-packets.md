@@ -53,3 +53,8 @@ a second must come twice running. We did not see it in the five runs of the firs
 
 The one step of 2.35x was on the slowest machine, whose next worst was 1.66x, and we did not find its cause. No row came near the 1.42x of an earlier run. Always short may
 have the better tail, but these runs are too few to tell, and it costs a clean network a fifth more packets.
+
+## The rules in 0.3.0
+
+A worker's first lost packets may cost 200 ms each. It then lowers TCP's resend timeout to 5 ms, which needs Linux 6.15. On an older kernel, `ringsum doctor` says what to set.
+Also set `sysctl -w net.ipv4.tcp_slow_start_after_idle=0`. If a connection stalls for `heartbeat_timeout`, the end that loses packets to most neighbours is evicted.

@@ -96,3 +96,17 @@ Eight healthy workers with batches of 0.5 to 1.5 times the usual length kept 77.
 
 At first a call of `catch_up()` counted as a small ring's consent to skipping. But the first release's documented loop makes that call, and was promised that a ring of under 34 waits. In a test of it, a rank 0 that
 evaluated for 20 s was evicted, missed its saves, and ended with `RingDead`. So `join` with under 34 workers now waits unless it is given `straggler_wait="auto"` or `repeats_work=True`. `Job` gives the latter.
+
+## The rules in 0.3.0
+
+Under `auto`, a worker that is usually on time gets 15% of a step, and at least 0.2 s. No wait is over a tenth of `step_timeout`.
+
+| the script | what happens |
+|---|---|
+| stops within its backward pass | The others send their gradients again. `report.attempts` counts that. |
+| is slow but moving in its backward pass | It is waited for. |
+| stays away for many steps | Its worker keeps their results, up to twice its gradient's size and at least 256 MiB. It is then evicted if it has a `state`. Otherwise the ring waits. |
+| stays away for `step_timeout` | It is evicted. |
+| is always late | Under `auto`, steps stop waiting for it until it is on time again. With a number, they wait for every third gradient. |
+
+Under `auto`, the ring waits for a slow worker now and then. One of 48 that is 1.8 times slower counts in every 32nd step, and one of four in every other step.

@@ -119,3 +119,8 @@ A fault in mid-step has the whole step done again. We looked for a way to keep i
 
 The third saves at most half of the bytes, and so 0.25 s of the reference job's step, for a fault at the step's very end. That job loses a machine a day, and would gain 3e-6. With a kill every 3.5 s it would gain about one point.
 It needs the old trees with a hole in the new ring, every message kept until the commit, and a residual that is staged twice. That is the most delicate code that we have, for the least gain in this file.
+
+## The rules in 0.3.0
+
+Overload slows a ring, and does not stop it. While workers' timers fire over 20 ms late, timeouts stretch, up to 32 times, but not beyond the patience in lockstep.
+In a ring of over 400 they are also stretched until a member's first step: elevenfold at 1,000.

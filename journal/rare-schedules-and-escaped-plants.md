@@ -7,7 +7,7 @@ Two seeds of 50,000 failed with `recovery: not healed`, for three causes.
 | seed | cause | fix |
 |---|---|---|
 | 21474847589 | A trainer was found slow before two rounds had committed, so the ring's period was zero. Its next turn was then 33,554,429 rounds away, and it never counted again. | Nobody is found slow until the period is known. |
-| the same | The straggler then had its turn at round 512, as [the guide](../docs/late-workers.md#a-slow-workers-data) says. The checker allowed that wait only in the family of sick workers. | **The checker is laxer:** it allows a straggler's turn too, but only in a ring that is whole and steps. |
+| the same | The straggler then had its turn at round 512, as [the guide](../docs/failures.md#a-late-worker) says. The checker allowed that wait only in the family of sick workers. | **The checker is laxer:** it allows a straggler's turn too, but only in a ring that is whole and steps. |
 | 21474863999 | A member heard of many reports, and then all that had told it died. It calls only on members that it has not heard of, and its turn at the store was over 20 s away. So its caller was told nothing. Among 1,000 that turn can be half an hour away. | After 5 s with no word of the store, it calls on the others too. |
 
 ## Five plants escaped

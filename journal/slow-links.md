@@ -3,7 +3,7 @@
 When one link falls to a tenth, every member's step is ten times as long, and every member's
 throughput a tenth. The culprit must be told from those who wait for it, within a step or two, and
 without ever blaming a busy machine, slow compute or a rack's uplink. The results are in
-[docs/late-workers.md](../docs/late-workers.md).
+[docs/failures.md](../docs/failures.md).
 
 ## What to measure
 
@@ -92,3 +92,9 @@ view change every 10 s, an hour had 360 probes, whether every step had a bottlen
 
 Probes now cost at most a sixtieth of the time that they might save: that hour has at most 60, and 9. A flow that is twice as slow and twice as long is
 looked into at once, and so is the next after an inquiry that cost a member its place. A slow link that is no worse than a false alarm before it waits up to 60 s, where it waited 30.
+
+## The rules in 0.3.0
+
+A link whose rate drops is found in about 2 s, or by a probe of one second. It is slow under a quarter of the other members' rate, or under 60% if that repeats, or under 40% if it has carried far more. Only the quarter applies to a worker with no `state`. It is healthy again over 75%.
+
+A card that other programs fill can be found slow, as can a rack's only member behind a narrow uplink.

@@ -136,3 +136,34 @@ A joiner also stayed with its first choice of member while that one's caller was
 - Weights that are partly equal, such as a shared backbone under random heads, are sent whole.
 - A digest is made when a chunk leaves the donor's model. Damage to that model itself is for the replicas' own check.
 - The device path was tested through its interface, and not on a GPU.
+
+## The rules in 0.3.0
+
+1. The joiner asks a *sponsor*: the first member or, in a ring of 64 or more, one of a few that its rack picks.
+   At an agreed step, each member copies one slice of its state, and a spare of another's.
+2. The joiner asks both holders of each slice for its digests, which must agree.
+3. It fetches the slices into its model, from the joiner before it if its rack has several. Training goes on.
+4. It replays the steps that have passed meanwhile, and is admitted.
+
+With racks named `hall/rack`, each hall that has a quarter of the members keeps a whole copy, and its joiners fetch from that. Only digests cross the line.
+Missed steps come from the joiner's hall too, if it has a holder.
+
+If two holders differ, every member hashes all of its state. The joiner takes the majority's, and its log names the others.
+With no majority, for a slice or for the header, it tries once more. It then raises `JoinError`, and its own state is untouched.
+
+One member's word is enough in two cases: no other has that step, or the state comes from `save_state`.
+The joiner then takes everything from that member.
+
+| if | then |
+|---|---|
+| a donor dies, or a chunk does not match its digest | the slice comes from the spare |
+| the ring is skipping a member whose script is away | nobody waits for it, and the others vouch for its slices |
+| a slice and its spare are both lost | the joiner starts over, from a later step |
+| a donor would need over half of its free memory | it keeps only its own slice, or nothing, and logs why |
+| `describe` or `save_state` raises | the member logs it and goes on training, and another is asked |
+| the steps after the copy are gone, twice in a row | the ring waits for the third copy; a larger `history` avoids that |
+| all that have the last step have called `leave()` | a leaver gives no new copy. A joiner that the ring waits for raises `RingDead` after 3 s |
+| the job dies after a copy, or part of one, has come | `join` raises, and starts no new run from that state |
+
+A donor holds 2/`workers` of the state, and at least 1/128 of it. While workers die one after another, it holds up to a quarter, or two such copies. A joiner holds 32 MiB besides its model.
+`ringsum status` shows each transfer.

@@ -171,3 +171,10 @@ verdict could rest on a refusal from before the cut healed. A suspect that has r
 
 Of 46,000 more seeds, one failed (12886011228). A member closed, and died before it had sent a collective's answer. The survivor took the answer to be on its way, and ended only because the simulator also finds a dead peer silent, so it blamed a partition. By reading, a real one would have waited for ever. It now names the closed member after the patience. Our first guess, that the sender of the collective gave up, was wrong.
 All three seeds are regressions, and the ordeal `ShortPartition` now parts two neighbours for just under the patience.
+
+## The rules in 0.3.0
+
+Generations are compared only between two starts of one Slurm job, or two outside Slurm. `SLURM_RESTART_COUNT` is compared first. Each machine's torchrun keeps its own `TORCHELASTIC_RESTART_COUNT`. So a larger one replaces a run only in lockstep, and a smaller one is never refused.
+
+No run begins on an empty or doubted store until the last run has had time to come back to it. A launcher's restart waits 7 s. A spare for a silent host waits
+`RINGSUM_REPLACE_AFTER`, and so does a newcomer on a machine where a worker of the job still runs. A launcher of your own marks such a spare with `RINGSUM_STANDS_IN=1`.

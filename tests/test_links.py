@@ -20,3 +20,11 @@ def test_a_document_links_to_files_and_headings_that_exist(document):
         target = document.parent / file if file else document
         assert target.exists(), file
         assert not anchor or anchor in anchors(target), f"{file}#{anchor}"
+
+
+@pytest.mark.parametrize("folder", ["python", "crates", "examples", "benchmarks", "tests"])
+def test_comments_and_messages_name_only_guides_that_exist(folder):
+    for path in (ROOT / folder).rglob("*"):
+        if path.suffix in (".py", ".rs"):
+            for guide in re.findall(r"\bdocs/[\w-]+\.md", path.read_text()):
+                assert (ROOT / guide).exists(), f"{path} names {guide}"

@@ -140,9 +140,9 @@ brackets. **The others ran once.** A figure in bold misses its target.
 
 Forming is mostly the first touch of memory, and is quick where an earlier run has just used it. The
 record of 1,000 workers is a light one, which cannot show conservation. Not run: Gloo at 256 workers, and
-Gloo's float16 and Open MPI at full size. Start-up and restarts are in [state-transfer.md](../../docs/state-transfer.md#measured).
-Slow links and pauses are in [stragglers.md](../../docs/late-workers.md),
-and recovery at 64 workers in [faults.md](../../docs/faults.md).
+Gloo's float16 and Open MPI at full size. Start-up and restarts are in [the figures on copies](figures-on-copies-and-slow-links.md).
+Slow links and pauses are in [the figures on late workers](figures-on-late-and-frozen-workers.md),
+and recovery at 64 workers in [the figures on faults](figures-on-faults.md).
 
 ### Against the baseline and the peers
 
@@ -261,7 +261,7 @@ On other machines, at `315d9df`, both were faster: 2.72 s against 5.92.
 
 ### Faults
 
-The recording workload of [faults.md](../../docs/faults.md), with one trial of each fault: 1,024 workers with 3e6
+The recording workload of [faults.md](../../docs/guarantees.md#check-it-yourself), with one trial of each fault: 1,024 workers with 3e6
 values, over 702 steps. The run at 256 workers, with 12e6 values over 280 steps, is of an earlier commit and
 other machines. `ringsum check` found no promise broken in either, and no healthy worker was evicted. But it cannot time these faults,
 and at that time it did not say when a record showed too little for conservation, so count neither as checked by it.

@@ -95,3 +95,7 @@ healthy step takes 0.72 to 0.82 s where the links need 0.56. That flatters the r
 Every record passed `ringsum check`, and no other worker was ever evicted. These runs record no
 residuals, which would take longer than the steps. Conservation through a slow link is checked in
 `tests/test_slow_links.py`.
+
+## The guide's figures for the second release with its fixes
+
+In one run of `make transfer ROWS="256 --trials 1"` on an EPYC, the state took 11.5 s over one link. A restarted worker of 256 counted again after 21 s, and a rack of 16 after 40 s. The others lost under a second.

@@ -35,7 +35,7 @@ campaign, at load averages of up to 24.
 | etcd's leader and a worker die together | 20 | 1.77 s | 2.80 s | 8 s |
 
 None of these removed a worker that the fault had spared. The next table is of a ring that waits: one of fewer than 34, or with
-`straggler_wait=inf`. At the defaults a larger ring [evicts a frozen worker](../../docs/failure-detection.md) after about 0.3 s, and admits it again when it wakes.
+`straggler_wait=inf`. At the defaults a larger ring [evicts a frozen worker](../../docs/failures.md) after about 0.3 s, and admits it again when it wakes.
 
 | fault | trials | who was removed | longest time between two steps |
 |---|--:|---|--:|
@@ -123,3 +123,20 @@ It catches all the doctored records of `tests/test_checker.py`, and these bugs, 
 | residuals outlive a rollback | the residual of w0 after step 13 changed, and no step counted it |
 | a frozen worker is never bypassed | LATE: bypass took 31.01 s, against 1.35 s and an allowance of 8 s |
 | an absent gradient drains its residual | step 2 has a sum for a tensor that no member added |
+
+## The guide's figures for the second release with its fixes
+
+These times are from the fault until every member that stays has the next step. They come from one `make faults`: 34 jobs of 5 to 13 workers, with 1,020 faults of 61 kinds.
+Seven jobs at a time shared eight busy cores. Each time includes the step that is done again, and a flush takes up to 4 s on their slow links.
+
+| fault | trials | median | worst |
+|---|--:|--:|--:|
+| a process is killed | 22 | 0.39 s | 4.1 s |
+| a process freezes | 22 | 1.6 s | 4.7 s |
+| a host goes silent | 19 | 2.3 s | 7.5 s |
+| a rack goes silent | 15 | 3.5 s | 4.3 s |
+| a link is cut | 17 | 3.5 s | 6.1 s |
+| the ring splits | 18 | 3.5 s | 4.5 s |
+| etcd's leader and a worker die together | 11 | 2.0 s | 5.8 s |
+
+No sum was wrong, no residual was lost in silence, and every job became whole again. **Three jobs failed the check of recovery**, so the target can fail on a busy machine.

@@ -68,3 +68,28 @@ On 134 separate machines of two cores, at `345437c`, with 12e6 values on 100 Mbi
 A bare TCP ring with the same bytes took 0.615 s. That is one run, on virtual machines joined by tunnels.
 
 Not yet measured: the cost of a worker that flaps (`ROWS=flapping`).
+
+## The guides' figures for the second release with its fixes
+
+`make sick ROWS="--seeds 301 302 303"`: 48 workers on four cores of an EPYC, 2.4e6 values on 20 Mbit/s links, and 1.5 s of compute. This is the share of the healthy workers' possible gradients that counted in a fault's first two minutes.
+A run is good to about 3%. The kills missed their goal of 90% with every seed, and the flapping link missed 95% with one.
+
+| while | goodput |
+|---|--:|
+| four links are at a tenth | 95% to 98% |
+| one link is at 30% | 99% to 100% |
+| one link flaps | 93% to 99% |
+| one link loses a fifth of its packets | 97% to 99% |
+| one or two workers are five times slower | 98% to 101% |
+| one is 1.8 times slower | 96% to 98% |
+| a worker is killed every 3.5 s | 86% to 88% |
+
+`make stragglers ROWS="stall stall-in-backward --trials 6"`: 64 workers on seven cores of an EPYC, 1.2e6 values on 10 Mbit/s links, 0.5 s forward and 1.0 s backward.
+A stall before the backward pass costs the others 0.01 s at worst. One within it costs 0.43 s on average, and 0.71 at worst.
+
+`make stragglers ROWS="freeze silent-host --trials 6"`: 64 workers on seven cores of an EPYC, 1.2e6 values on 10 Mbit/s links, and healthy steps of 1.58 s.
+
+| | mean s that the others lose | worst |
+|---|--:|--:|
+| a process freezes for 2 s, and returns | 0.37 | 0.87 |
+| a host goes silent | 0.40 | 1.09 |

@@ -7,7 +7,7 @@
 | 120281246, 4415228356, 8660078784, 8710182832, 8710184965 | A member that could send but not hear accused each member that it called. A suspect that has reported looks like a partition that is healing, so each accusation could hold the ring up for another `heartbeat_timeout`. | A ring with enough members waits a second time only after its first eight writers have had their turns. |
 | 8659970607 | Ranks 0 and 1 of 337 were among the paused, which broke the tree. News then went four neighbours at a time, and a writer that had heard from too few tried again only after 0.5 s. | Gossip goes round the silent members of the tree, and writers take their turns afresh once enough have reported. |
 | 4415070888 | Three calls of one collective were out during a cut of 0.3 s. They timed out together, counted as three in a row, and stopped a healthy ring just as the store went down. | A call counts only if it was sent after the last one failed. |
-| 8660217859, 8660291997, 8710001115, 8710080799, 8710157374 | **The simulator's check was wrong.** Several trainers hung. One that had been skipped twice held up the step under way for a second, as [documented](../../../docs/late-workers.md). Rank 0 was waiting for that step, so it hung only afterwards, and was evicted in time. | The bound counts that wait, if a hung trainer was seen to insist. |
+| 8660217859, 8660291997, 8710001115, 8710080799, 8710157374 | **The simulator's check was wrong.** Several trainers hung. One that had been skipped twice held up the step under way for a second, as [documented](../../../docs/failures.md). Rank 0 was waiting for that step, so it hung only afterwards, and was evicted in time. | The bound counts that wait, if a hung trainer was seen to insist. |
 
 A change to the messages shifts a seed's story. So each seed was run again with the changes to the view change switched on only from its lasting fault. All twelve pass.
 

@@ -109,7 +109,7 @@ class WorkerLost(Error):
         self.workers = tuple(workers)
         """Those that are to blame. There are none if the run was replaced, or has no store."""
         self.cause = cause
-        """A word such as "died" or "silent". docs/lockstep.md lists them."""
+        """A word such as "died" or "silent". docs/failures.md lists them."""
 
 
 class CollectiveTimeout(WorkerLost):

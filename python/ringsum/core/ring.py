@@ -62,7 +62,7 @@ class Ring:
         """The width of each tensor's sum, whether it was given or chosen."""
         self.shapes = shapes
         self.lockstep = settings.lockstep
-        """Every step and collective has all the workers. See docs/lockstep.md."""
+        """Every step and collective has all the workers. See docs/failures.md."""
         self.is_founder = not core.has_copy()
         """This worker began the run. If not, `join` gave it a copy of a running job's state."""
         self.run_id = core.run()

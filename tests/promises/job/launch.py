@@ -1,4 +1,4 @@
-"""One launch of the job: its workers, restarted as docs/fleet-reference.md tells a launcher to."""
+"""One launch of the job: its workers, restarted as docs/launcher.md tells a launcher to."""
 
 import gc
 import json

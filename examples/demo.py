@@ -106,7 +106,7 @@ class Audience:
             sys.exit("\n".join([*self.complaints, "A worker failed."]))
 
     def hear(self, said):
-        """Returns what was said if it is the first word of a step."""
+        """Takes in a worker's report, and returns it if it is the first of its step."""
         if said["kind"] == "gradient":
             self.gradients[tuple(said["of"])] = said["values"]
         elif said["kind"] == "bytes":
@@ -150,7 +150,7 @@ def direct(folder):
 
 
 def owed_in(folder):
-    """What compression had put off by the pause, for the values that the workers report."""
+    """The residuals' sum in the pause's checkpoint, for the values that the workers report."""
     checkpoints = Folder(folder)
     _, (tensor,) = checkpoints.tensors(checkpoints.newest(), "(owed)/owed/0:0.weight")
     return np.frombuffer(tensor.buffer, np.float32).reshape(tensor.shape).diagonal()[::16]

@@ -1,4 +1,7 @@
-"""A NumPy loop that resumes and saves as a `Job` does. See docs/checkpoints.md."""
+"""A NumPy loop that resumes and saves as a `Job` does. See docs/checkpoints.md.
+
+ringsum run -n 2 -- python examples/numpy_checkpoints.py
+"""
 
 import numpy as np
 import ringsum

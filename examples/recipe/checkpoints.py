@@ -1,11 +1,11 @@
-"""How the DDP form writes its checkpoints. The port calls `model.save` in its place."""
+"""How train_ddp.py writes its checkpoints. In train.py, the `Job` does that."""
 
 import torch
 import torch.distributed as dist
 
 
 def save_on_rank_0(state, path, remove=(), is_result=False):
-    """Under DDP the loss of rank 0 ends the job, so it makes no odds which save is the result."""
+    """Takes the arguments of ringsum's `model.save`. `is_result` has no effect under DDP."""
     if dist.get_rank() != 0:
         return
     torch.save(state, draft := path.with_suffix(".draft"))

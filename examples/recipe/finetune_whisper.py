@@ -54,7 +54,7 @@ def main(
         said = processor.tokenizer(
             [f" {text}" for text in texts], padding=True, return_tensors="pt"
         )
-        # The model puts the first token back.
+        # The labels omit the start token, which the model adds itself.
         labels = said.input_ids.masked_fill(said.attention_mask == 0, IGNORED)[:, 1:]
         return heard, labels, texts
 
@@ -70,7 +70,7 @@ def main(
         return model(**inputs, labels=labels.to(device)).loss * tokens, tokens
 
     def update():
-        """The rate rises for five steps, and falls with the clips, since faults add steps."""
+        """The rate rises for five steps, then falls by clips seen, since faults add steps."""
         left = 1 - counters["clips"] / (epochs * len(seen))
         optimizer.param_groups[0]["lr"] = rate * min((job.step + 1) / 5, left)
         counters["clips"] += int(job.sums["clips"])

@@ -64,7 +64,7 @@ def spell(words):
 
 
 def is_held_out(cut):
-    """By its words, since some prompts say the same."""
+    """Decides by the cut's words, so that prompts with the same text stay together."""
     return zlib.crc32(cut.supervisions[0].text.encode()) % 10 == 0
 
 

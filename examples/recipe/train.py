@@ -47,7 +47,7 @@ def parse_arguments():
 
 
 def make_sampler(args, part):
-    """It lists all workers' batches, which the job deals out."""
+    """The sampler lists all workers' batches, which the job deals out."""
     is_training = part == "train"
     return DynamicBucketingSampler(
         CutSet.from_file(args.data / f"{part}.jsonl", shuffle=is_training, seed=args.seed),
@@ -68,7 +68,8 @@ def make_batches(args, part):
     dataset = K2SpeechRecognitionDataset()
 
     def order(_seed, epoch):
-        sampler = make_sampler(args, part)  # A used one's order depends on how often it was used.
+        # Make a new sampler, since an old one's order depends on how often it was used.
+        sampler = make_sampler(args, part)
         sampler.set_epoch(epoch)
         return [[cut.id for cut in batch] for batch in sampler]
 
@@ -102,7 +103,7 @@ def scan_for_oom(model, sampler):
 
 
 def load_ddp_checkpoint(path):
-    """One from the middle of an epoch starts that epoch again."""
+    """Converts a file of train_ddp.py. If it is from mid-epoch, that epoch starts again."""
     saved = torch.load(path, weights_only=False)
     old = saved["counters"]
     counters = {key: old[key] for key in ("epoch", "best_valid_loss")}

@@ -60,7 +60,8 @@ def make_loader(args, part):
         batch_size=None,
         sampler=sampler,
         num_workers=args.num_workers,
-        generator=torch.Generator().manual_seed(args.seed),  # Or validating would change dropout.
+        # With the global generator, a validation would change the dropout that follows it.
+        generator=torch.Generator().manual_seed(args.seed),
     )
 
 

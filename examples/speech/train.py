@@ -60,11 +60,11 @@ def main(batches: int = 4800, seed: int = 0, folder: Path = Path("build/speech")
 
     weights = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
     print(f"validation loss {history['validation']:.4f}, weights {zlib.crc32(weights):08x}")
-    draw(history, folder / "loss.png")  # All draw the same, since any one may be dead by now.
+    draw(history, folder / "loss.png")  # Every worker draws it, since rank 0 may be dead by now.
 
 
 def schedule(progress):
-    """Up for 30% of the batches, and then down. It does not count steps, since faults add some."""
+    """Up for 30% of the batches, then down. It counts batches, since faults add steps."""
     if progress < 0.3:
         return 0.52 - 0.48 * math.cos(math.pi * progress / 0.3)
     return 0.5 + 0.5 * math.cos(math.pi * (progress - 0.3) / 0.7)

@@ -15,13 +15,15 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. On one core this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 )))
+# `make test` runs so many more while cores are idle: see tests/conftest.py.
+SPARE_JOBS ?= $(shell echo $$(( $(TEST_JOBS) / 2 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: gpu-build job-promises job-accuracy agents slurm sick
-.PHONY: python-packages extension rust-test-programs rust-timed-tests rust-untimed-tests
+.PHONY: python-packages extension rust-test-programs rust-timed-tests rust-untimed-tests python-tests
 
 # A release build, in .venv.
 build: toolchain
@@ -31,14 +33,17 @@ demo: toolchain
 	$(DEVELOP) --extras torch
 	$(PYTHON) examples/demo.py
 
-# Many of the Python tests have clocks, so they wait until cargo has ended.
+test: rust-tests python-tests
+
+# Many of these have clocks, so they wait for the builds. Rust's untimed tests give way to them.
 # Thousands of processes import the package, and some may not write bytecode.
-test: everything rust-tests $(if $(filter lint,$(MAKECMDGOALS)),rust-lint)
+python-tests: everything rust-timed-tests $(if $(filter lint,$(MAKECMDGOALS)),rust-lint)
 	$(PYTHON) -m compileall -q -j0 python benchmarks tests
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra --durations 25
+	FIRST_SPARE_JOB=$(TEST_JOBS) $(PYTHON) -m pytest -n $$(( $(TEST_JOBS) + $(SPARE_JOBS) )) \
+		--dist worksteal -ra --durations 25
 
 rust-tests: rust-timed-tests rust-untimed-tests
-	cargo test --workspace --doc
+	nice cargo test --workspace --doc
 
 rust-timed-tests: rust-test-programs
 	$(NEXTEST) -E '$(TIMED_CRATES)'

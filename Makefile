@@ -15,8 +15,6 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. On one core this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 )))
-# `make test` runs so many more while cores are idle: see tests/conftest.py.
-SPARE_JOBS ?= $(shell echo $$(( $(TEST_JOBS) / 2 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
@@ -39,8 +37,7 @@ test: rust-tests python-tests
 # Thousands of processes import the package, and some may not write bytecode.
 python-tests: everything rust-timed-tests $(if $(filter lint,$(MAKECMDGOALS)),rust-lint)
 	$(PYTHON) -m compileall -q -j0 python benchmarks tests
-	FIRST_SPARE_JOB=$(TEST_JOBS) $(PYTHON) -m pytest -n $$(( $(TEST_JOBS) + $(SPARE_JOBS) )) \
-		--dist worksteal -ra --durations 25
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra --durations 25
 
 rust-tests: rust-timed-tests rust-untimed-tests
 	nice cargo test --workspace --doc

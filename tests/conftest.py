@@ -1,11 +1,9 @@
 import gc
 import os
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-import psutil
 import pytest
 from ringsum.core import joining
 from ringsum.lab.namespace import Namespace
@@ -22,7 +20,6 @@ LONGEST = (
     "test_at_the_time_limits_warning_a_job_saves_requeues_and_repeats_no_step[job-3]",
     "test_residuals_stay_bounded_through_hundreds_of_hand_overs",
 )
-BUSY_PERCENT, LONGEST_DELAY = 70, 30
 
 
 def pytest_configure() -> None:
@@ -41,24 +38,6 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = [item for item in items if item not in longest]
     for number, item in enumerate(longest):
         items.insert(number * each, item)
-
-
-@pytest.hookimpl(wrapper=True, tryfirst=True)  # Outside the test's timeout.
-def pytest_runtest_protocol() -> Iterator[None]:
-    """Many tests mostly wait, and leave cores idle. Pytest's spare processes are there to use
-    those. They put a test off while the machine is busy, for the sake of the tests with clocks."""
-    number = int(os.environ.get("PYTEST_XDIST_WORKER", "gw-1").removeprefix("gw"))
-    if number >= float(os.environ.get("FIRST_SPARE_JOB", "inf")):
-        end = time.monotonic() + LONGEST_DELAY
-        while _busy_percent() > BUSY_PERCENT and time.monotonic() < end:
-            pass
-    return (yield)
-
-
-def _busy_percent() -> float:
-    """Of this process's cores, in the next tenth of a second."""
-    percents, cores = psutil.cpu_percent(0.1, percpu=True), os.sched_getaffinity(0)
-    return sum(percents[core] for core in cores) / len(cores)
 
 
 @pytest.fixture

@@ -15,6 +15,8 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.machines.books import audit
+
 Record = dict[str, Any]
 PHASES = {
     "began": "the next batch has begun",
@@ -86,6 +88,19 @@ def show_bare(run: Run) -> float | None:
     return float(np.median(rates[max(rates)])) if rates else None
 
 
+def show_alone(run: Run) -> None:
+    """Only moments at which all were stepping count, or late through their last step."""
+    seconds, lives = defaultdict(list), defaultdict(list)
+    for life, record in run.having("alone"):
+        seconds[record["alone"]].append(record["seconds"])
+        lives[life].append(record["alone"])
+    if lives:
+        first, last = max(map(min, lives.values())) + 1, min(map(max, lives.values()))
+        each = [np.quantile(v, [0.5, 0.9, 1]) for k, v in seconds.items() if first <= k <= last]
+        cells = (f"{value:.3f} |" for value in np.median(each, axis=0))
+        print(f"| without ringsum: the passes and the update, in {len(each)} steps |", *cells)
+
+
 def show_start(run: Run) -> None:
     lives = {life for life, record in run.having("built") if record["at"] < run.commits[0]}
     origin = min(run.lives[life][0]["at"] for life in lives)
@@ -103,6 +118,15 @@ def show_start(run: Run) -> None:
 def show_phases(run: Run, steps: list[int]) -> None:
     for phase, title in PHASES.items():
         each = [np.quantile([*run.moments(step, phase).values()], [0.5, 0.9, 1]) for step in steps]
+        print(f"| step: {title} |", *(f"{value:.3f} |" for value in np.median(each, axis=0)))
+    costs, beyond = [], []
+    for step in steps:
+        records, handed = run.steps[step], run.moments(step, "handed")
+        costs.append(np.quantile([each["own_cost"] for each in records.values()], [0.5, 0.9, 1]))
+        beyond.append(
+            np.quantile([handed[k] - records[k]["own_cost"] for k in handed], [0.5, 0.9, 1])
+        )
+    for title, each in {"its batches' cost": costs, "handed in, less that": beyond}.items():
         print(f"| step: {title} |", *(f"{value:.3f} |" for value in np.median(each, axis=0)))
 
 
@@ -181,7 +205,9 @@ def show_requests(run: Run, steps: list[int]) -> None:
 def show_goodput(run: Run, steps: list[int]) -> None:
     """A machine is up from its script's start until its last record."""
     start, end = run.commits[steps[0] - 1], run.commits[steps[-1]]
-    lives = {life: its for life, its in run.lives.items() if its and not life.endswith("bare")}
+    lives = {
+        life: its for life, its in run.lives.items() if its and not life.endswith(("bare", "alone"))
+    }
     up = sum(max(0, min(end, r[-1]["at"]) - max(start, r[0]["at"])) for r in lives.values())
     cost = sum(next(iter(run.steps[step].values()))["cost"] for step in steps)
     print(f"\n{len(steps)} steps in {end - start:.1f} s: goodput {cost / up:.1%}")
@@ -192,6 +218,7 @@ def main(folder: Path, first: int, last: int, rate: float | None, cores: float) 
     steps = [step for step in run.commits if first <= step <= last and step - 1 in run.commits]
     print("| seconds | half | 90% | last |\n|---|--:|--:|--:|")
     measured = show_bare(run)
+    show_alone(run)
     show_start(run)
     show_phases(run, steps)
     if not (rate := rate / 8 if rate else measured):
@@ -201,7 +228,11 @@ def main(folder: Path, first: int, last: int, rate: float | None, cores: float) 
     show_requests(run, steps)
     show_last(run, steps)
     show_goodput(run, steps)
-    if wrong := run.wrong_answers():
+    verdicts, leaks = audit(
+        run.having("books"), {k: v[-1]["at"] for k, v in run.lives.items() if v}
+    )
+    print(*(f"Steps {verdict}: {count}" for verdict, count in verdicts.items()), sep="\n")
+    if wrong := run.wrong_answers() + leaks:
         sys.exit("\n".join(wrong))
     print("No answer was wrong.")
 

@@ -4,7 +4,8 @@
     python -m benchmarks.machines.table RECORDS --cores 8       # with all hosts' records
 
 By default it is the reference job. `--day` makes it the harder one: four batches of speech a step,
-whose costs vary, and a real AdamW. The table names any wrong answer.
+whose costs vary, and a real AdamW. The table names any wrong answer. `--alone` times the same
+passes and update without ringsum, which shows how late the machines themselves make a gradient.
 """
 
 import argparse
@@ -31,6 +32,7 @@ from benchmarks.machines.probe import Probe
 
 STAGES, OFFSETS, SAMPLE = 32, 1 << 20, 256
 DAY_BATCHES, EPOCHS = 4, 8
+ALONE_STEPS, ALONE_PERIOD = 16, 2.0
 
 
 def sleep_until(moment: float) -> None:
@@ -81,6 +83,21 @@ class Script:
         self.seen = np.zeros(given.items, np.uint8)
         """For each batch, a bit for each epoch in which it has counted."""
         self.optimizer = torch.optim.AdamW(self.tensors, 1e-3, fused=True)
+        self.micro_batches = DAY_BATCHES if self.is_day else 1
+        self.own_cost, self.write_offs = 0.0, 0
+
+    def run_alone(self) -> None:
+        """All hosts begin each step at the same moment of their clocks."""
+        for _ in range(ALONE_STEPS):
+            time.sleep(-time.time() % ALONE_PERIOD)
+            moment = round(time.time() / ALONE_PERIOD)
+            self.optimizer.zero_grad()
+            for batch in range(self.micro_batches):
+                self.passes(batch, time.monotonic(), STEP_SECONDS / self.micro_batches).backward()
+            self.step()
+            self.probe.say(alone=moment, seconds=time.time() - moment * ALONE_PERIOD)
+
+    def train(self, given: argparse.Namespace) -> None:
         self.job = Job(
             self.weights,
             self.optimizer,
@@ -91,18 +108,17 @@ class Script:
             log=lambda record: self.probe.say(log=record),
             progress=False,
         )
-
-    def train(self) -> None:
         items = range(len(self.durations))
         if self.is_day:
             data = Batches.by_duration(items, self.durations, BATCH_SECONDS, list)
         else:
             data = Batches(items, 1, list)
         self.probe.say(built=True)
-        micro_batches = DAY_BATCHES if self.is_day else 1
-        self.job.run(
-            self.loss, data, epochs=EPOCHS, update=self.update, micro_batches=micro_batches
-        )
+        options = {"epochs": EPOCHS, "update": self.update, "micro_batches": self.micro_batches}
+        try:
+            self.job.run(self.loss, data, **options)
+        finally:
+            self.probe.say(ended=True)
 
     def cost(self, items: list[int]) -> float:
         if not self.is_day:
@@ -132,16 +148,19 @@ class Script:
     def loss(self, items: list[int]) -> Tensor:
         began, seconds = time.monotonic(), self.cost(items)
         self.probe.begin(self.ring)
-        batch, loss = ticket(*self.job.batch[:2]), torch.zeros(())
-        clock = self.clock(2 / 3 * seconds)
+        batch, self.own_cost = ticket(*self.job.batch[:2]), self.own_cost + seconds
+        sample = torch.cat([self.window(batch, at).view(-1)[:SAMPLE] for at in self.sampled])
+        self.job.add(ticket=batch, sample=sample, seconds=seconds)
+        return self.passes(batch, began, seconds)
+
+    def passes(self, batch: int, began: float, seconds: float) -> Tensor:
+        loss, clock = torch.zeros(()), self.clock(2 / 3 * seconds)
         for stage in self.stages:
 
             def make(stage: list[int] = stage) -> list[Tensor]:
                 return [self.gradient(batch, at) for at in stage]
 
             loss = Stage.apply(loss, make, clock, *(self.tensors[at] for at in stage))
-        sample = torch.cat([self.window(batch, at).view(-1)[:SAMPLE] for at in self.sampled])
-        self.job.add(ticket=batch, sample=sample, seconds=seconds)
         sleep_until(began + seconds / 3)
         return loss
 
@@ -159,11 +178,9 @@ class Script:
         np.bitwise_or.at(self.seen, units, (1 << epochs).astype(np.uint8))
         mean = torch.cat([self.tensors[at].grad.view(-1)[:SAMPLE] for at in self.sampled])
         true = job.sums["sample"] / job.weight
-        if self.is_day:
-            self.optimizer.step()
-        else:  # A device would update the rest, as a part of its compute.
-            for weight in self.tensors:
-                weight.data.view(-1)[:SAMPLE] -= weight.grad.view(-1)[:SAMPLE]
+        if self.is_day:  # At full size, a copy of the residual would take longer than a step.
+            self.keep_books(float((true.double() - mean).sum() * job.weight))
+        self.step()
         model = torch.cat([weight.data.view(-1)[:SAMPLE] for weight in self.tensors])
         self.probe.applied(
             began,
@@ -172,7 +189,27 @@ class Script:
             model=zlib.crc32(model.numpy().data),
             error=float((mean - true).norm() / true.norm()),
             cost=float(job.sums["seconds"]),
+            own_cost=self.own_cost,
         )
+        self.own_cost = 0.0
+
+    def step(self) -> None:
+        if self.is_day:
+            self.optimizer.step()
+        else:  # A device would update the rest, as a part of its compute.
+            for weight in self.tensors:
+                weight.data.view(-1)[:SAMPLE] -= weight.grad.view(-1)[:SAMPLE]
+
+    def keep_books(self, put_off: float) -> None:
+        """Totals of the sampled values: what the step has put off, and what this worker holds."""
+        ring, books = self.ring, {"books": self.job.step, "put_off": put_off}
+        if ring.name in self.job.members and not ring.behind:
+            residuals = {key.rpartition(":")[2]: its for key, its in ring.residuals().items()}
+            held = sum(residuals[str(at)].ravel()[:SAMPLE].sum(dtype=float) for at in self.sampled)
+            lost = [[each.worker, each.step] for each in ring.write_offs[self.write_offs :]]
+            self.write_offs += len(lost)
+            books |= {"held": float(held), "name": ring.name, "of": len(ring.members), "lost": lost}
+        self.probe.say(**books)
 
 
 if __name__ == "__main__":
@@ -181,9 +218,11 @@ if __name__ == "__main__":
     parser.add_argument("records", type=Path, help="a folder on this host")
     parser.add_argument("--values", type=float, default=1.2e9)
     parser.add_argument("--day", action="store_true")
+    parser.add_argument("--alone", action="store_true", help="without ringsum, for half a minute")
     parser.add_argument("--items", type=int, default=1 << 18, help="in the data")
     parser.add_argument("--save-every", default="10", help='steps, or a time such as "90s"')
     parser.add_argument("--card", default="eth0", help="the network's interface")
     parser.add_argument("--seed", type=int, default=0)
     logging.basicConfig(level=logging.INFO, format="%(created).2f %(message)s")
-    Script(parser.parse_args()).train()
+    script = Script(given := parser.parse_args())
+    script.run_alone() if given.alone else script.train(given)

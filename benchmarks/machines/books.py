@@ -11,42 +11,48 @@ from typing import Any
 
 import numpy as np
 
+Record = dict[str, Any]
 ROUNDING = 0.01
 """Of one worker's typical residual. The records have three decimals."""
 
 
-def audit(
-    records: list[tuple[str, dict[str, Any]]], ends: Mapping[str, float]
-) -> tuple[Counter[str], list[str]]:
-    """Returns how many steps had each verdict, and the leaks. `ends` has each life's last time."""
-    put_off = {record["books"]: record["put_off"] for _, record in records}
-    steps: dict[int, dict[str, dict[str, Any]]] = defaultdict(dict)
-    for life, record in records:
+def audit(lives: Mapping[str, list[Record]]) -> tuple[Counter[str], list[str]]:
+    """Returns how many steps had each verdict, and the leaks."""
+    books = [(life, each) for life, records in lives.items() for each in records if "books" in each]
+    put_off = {record["books"]: record["put_off"] for _, record in books}
+    steps: dict[int, dict[str, Record]] = defaultdict(dict)
+    for life, record in books:
         if "held" in record:
             steps[record["books"]][life] = record
+    killed = {life for life, records in lives.items() if not any("ended" in r for r in records)}
     verdicts, leaks = Counter[str](), []
-    latest: dict[str, dict[str, Any]] = {}
-    lost, settled = set[tuple[str, int]](), set[tuple[str, int]]()
-    since, before, last_lives = -1, 0.0, set[str]()
-    for step, lives in sorted(steps.items()):
-        latest |= lives
-        lost |= {(name, at) for record in lives.values() for name, at in record["lost"]}
-        now = min(record["at"] for record in lives.values())
-        is_outside = any(ends[life] > now for life in latest.keys() - lives.keys())
-        if is_outside or any(record["of"] != len(lives) for record in lives.values()):
+    latest: dict[str, Record] = {}
+    lost, known = set[tuple[str, int]](), set[tuple[str, int]]()
+    since, before, dead = -1, 0.0, set[str]()
+    has_gaps = False
+    for step, present in sorted(steps.items()):
+        latest |= present
+        lost |= {(name, at) for record in present.values() for name, at in record["lost"]}
+        now, absent = min(each["at"] for each in present.values()), latest.keys() - present.keys()
+        is_short = any(record["of"] != len(present) for record in present.values())
+        has_gaps |= is_short
+        if is_short or any(lives[life][-1]["at"] > now for life in absent):
             continue
-        held = np.array([record["held"] for record in lives.values()])
+        held, died = np.array([each["held"] for each in present.values()]), absent & killed
         gap = before + sum(put_off[each] for each in range(since + 1, step + 1)) - held.sum()
-        names, gone = {name for name, _ in lost - settled}, last_lives - lives.keys()
-        gap -= sum(latest[life]["held"] for life in gone if latest[life]["name"] in names)
+        gap -= sum(latest[life]["held"] for life in died - dead)
+        # A write-off is announced only when the dead worker's name is taken again.
+        living = {name for name, _ in lost - known} - {latest[life]["name"] for life in died}
         if abs(gap) <= ROUNDING * np.sqrt(np.mean(held**2)):
-            verdict = "conserved, but for what was written off" if names else "conserved"
-        elif names:  # A victim may have summed once more than it has recorded.
-            verdict = "not checked, since what was written off is not on record"
+            verdict = "conserved, but for what the dead held" if died - dead else "conserved"
+        elif living:
+            verdict = "not checked, since a living worker's residual was written off"
+        elif died - dead and has_gaps:
+            verdict = "not checked, since a worker may have died with a step not on record"
         else:
             verdict = "with a leak"
             leaks.append(f"{gap:.3f} has leaked between steps {since} and {step}")
         verdicts[verdict] += step - since
-        since, before, last_lives, settled = step, held.sum(), {*lives}, {*lost}
+        since, before, dead, known, has_gaps = step, held.sum(), died, {*lost}, False
     verdicts["not checked, after the last balance"] = max(put_off, default=-1) - since
     return +verdicts, leaks

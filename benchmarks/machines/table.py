@@ -228,9 +228,7 @@ def main(folder: Path, first: int, last: int, rate: float | None, cores: float) 
     show_requests(run, steps)
     show_last(run, steps)
     show_goodput(run, steps)
-    verdicts, leaks = audit(
-        run.having("books"), {k: v[-1]["at"] for k, v in run.lives.items() if v}
-    )
+    verdicts, leaks = audit(run.lives)
     print(*(f"Steps {verdict}: {count}" for verdict, count in verdicts.items()), sep="\n")
     if wrong := run.wrong_answers() + leaks:
         sys.exit("\n".join(wrong))

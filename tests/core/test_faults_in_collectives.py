@@ -1,4 +1,4 @@
-"""Faults that once hung a collective, or gave it two answers. It now passes, or all name a loss."""
+"""Under a fault, a collective gives all workers one answer, or all of them name a loss."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""What `DataParallel` once had to survive, with the same faults."""
+"""A `Job` loses no batch and keeps one state when workers pause, die, restart or are faulty."""
 
 import os
 import time

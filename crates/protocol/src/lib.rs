@@ -23,7 +23,7 @@
 //! - `notes`: what each member's caller tells the others in a round.
 //! - `traffic`, `crawl`, `slow_link`: which flow holds a round up, and whether our link is to blame.
 //! - `numbering`, `work`: the model's step, and how long each caller worked, for people to read.
-//! - [`Consensus`] joins these, and leaves by a flush.
+//! - [`Consensus`] joins these, and lets a worker leave.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`lockstep`]: a run that waits for every worker, or ends. [`gather`] is its collective.
 //! - [`transfer`] brings a worker the model.

@@ -1,4 +1,4 @@
-//! One file of a job's record: what one worker saw of a range of rounds. docs/watching.md has the
+//! One file of a job's record: what one worker saw of a range of rounds. The structs here are the
 //! format, and python/ringsum/tools/report/reading.py reads it.
 
 use std::collections::{BTreeMap, HashMap};

@@ -22,7 +22,7 @@ def main() -> None:
     study = replace(
         study, rate=options.rate or study.rate, steps=options.steps or study.steps, corpus=corpus
     )
-    compressed = replace(study, codec=codec, tuning=options.tuning)
+    compressed = replace(study, codec=codec, tuning=options.tuning, compression=options.compression)
     wanted = [
         replace(compressed if arm == COMPRESSED else study, seed=seed, arm=arm)
         for seed in options.seeds
@@ -55,6 +55,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, help="instead of the study's own")
     parser.add_argument("--steps", type=int, help="the same")
     parser.add_argument("--tuning", default="", help="the codec's settings, such as shrink=0")
+    parser.add_argument("--compression", type=float, default=16, help="for the arm `16x`")
     parser.add_argument(
         "--minutes", type=float, help="end by then, and drop the runs under way; 0 only reports"
     )

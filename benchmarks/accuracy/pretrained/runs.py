@@ -31,6 +31,8 @@ class Run:
     """A digest of the codec's behaviour, if the arm uses it."""
     tuning: str = ""
     """The codec's settings in that arm, as `key=value` with commas between them."""
+    compression: float = 16
+    """What that arm asks for."""
     revision: int = 1
     """Raise this with any other change that moves results: to the worker, or to `Job`'s update."""
 

@@ -13,7 +13,8 @@ SCORES = "word_error_rate", "letter_error_rate", "loss"
 
 def table(runs: list[Run], results: dict[Run, Result]) -> str:
     """In Markdown. A gap is relative, and is followed by its 95% interval."""
-    done = {replace(run, codec="", tuning=""): results[run] for run in runs if run in results}
+    plain = {"codec": "", "tuning": "", "compression": 16}
+    done = {replace(run, **plain): results[run] for run in runs if run in results}
     lines = [["", "seeds", *(name.replace("_", " ") for name in SCORES)], ["---", *["--:"] * 4]]
     for arm in dict.fromkeys(run.arm for run in done):
         scores = np.array([_scores(each) for run, each in done.items() if run.arm == arm])

@@ -77,7 +77,7 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
         state={"held": holdback.held, "losses": losses, "totals": totals},
         log=note_bytes,
         workers=workers,
-        **({"compression": 16} if run.arm == COMPRESSED else {"bits": 32}),
+        **({"compression": run.compression} if run.arm == COMPRESSED else {"bits": 32}),
         **place,
     )
 

@@ -11,6 +11,8 @@ const ENOUGH: usize = 256;
 const LARGEST_BYTES: usize = 64 << 10;
 /// So many bytes of float32 are still few floats, and take a quarter of the wake-ups.
 const LARGEST_PLAIN_BYTES: usize = 256 << 10;
+/// Rows may take 16 times a chunk's bytes, and a few such chunks must fit one reply from the history.
+const LARGEST_SPARE_BYTES: usize = 512 << 10;
 /// Below this, a chunk's system calls and wake-ups cost more than its arithmetic. That is worth it
 /// only to give each member of the innermost ring a chunk.
 const CHEAP_BYTES: usize = 8 << 10;
@@ -72,8 +74,17 @@ pub(crate) fn cut(
 }
 
 /// The end of each chunk of some spare blocks. They mostly travel empty, so the chunks are large.
-pub(crate) fn cut_spare(blocks: Range<usize>, result_bytes: usize) -> impl Iterator<Item = usize> {
-    let count = result_bytes.div_ceil(LARGEST_BYTES).min(blocks.len());
+///
+/// Even empty frames weigh on a small step. Its spare chunks are larger still, if each member gets one.
+pub(crate) fn cut_spare(
+    blocks: Range<usize>,
+    result_bytes: usize,
+    is_beside_small_step: bool,
+    members: usize,
+) -> impl Iterator<Item = usize> {
+    let few = members.max(result_bytes.div_ceil(LARGEST_SPARE_BYTES));
+    let most = if is_beside_small_step { few } else { usize::MAX };
+    let count = result_bytes.div_ceil(LARGEST_BYTES).min(most).min(blocks.len());
     (1..=count).map(move |chunk| blocks.start + blocks.len() * chunk / count)
 }
 

@@ -183,7 +183,14 @@ impl Plan {
     ) -> Self {
         let blocks = self.bounds[self.chunk_count()]..end;
         if !blocks.is_empty() {
-            self.bounds.extend(chunks::cut_spare(blocks.clone(), result_len(blocks)));
+            let (bytes, is_small) =
+                (result_len(blocks.clone()), chunks::is_small(self.result_bytes));
+            self.bounds.extend(chunks::cut_spare(
+                blocks,
+                bytes,
+                is_small,
+                self.tree.member_count(),
+            ));
         }
         self
     }

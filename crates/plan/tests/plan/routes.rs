@@ -238,3 +238,13 @@ fn spare_blocks_get_large_chunks_and_leave_the_others_theirs() {
         assert!(spared.routes(5).starts_with(&plain.routes(5)));
     }
 }
+
+#[test]
+fn a_small_step_has_few_spare_chunks_but_one_for_each_member() {
+    let result_len = |blocks: std::ops::Range<usize>| 1024 * blocks.len();
+    for (members, spare_chunks) in [(3, 8), (16, 16), (256, 64)] {
+        let plan = || Plan::new(&vec![""; members], Auto, 2, 24, &result_len);
+        let spared = plan().with_spare_blocks(24 + 4096, &result_len);
+        assert_eq!(spared.chunk_count() - plan().chunk_count(), spare_chunks);
+    }
+}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import digests, launch, runs
 from .prepared import Prepared
-from .runs import ARMS, COMPRESSED, SEEDS, STUDIES, Run
+from .runs import ARMS, COMPRESSED, SEEDS, STUDIES, TRUE_MOMENT, Run
 from .table import table
 
 
@@ -50,7 +50,7 @@ def main() -> None:
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=f"python -m {__package__}", description=__doc__)
     parser.add_argument("study", choices=STUDIES)
-    parser.add_argument("--arms", nargs="+", choices=ARMS, default=ARMS)
+    parser.add_argument("--arms", nargs="+", choices=(*ARMS, TRUE_MOMENT), default=ARMS)
     parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument("--rate", type=float, help="instead of the study's own")
     parser.add_argument("--steps", type=int, help="the same")

@@ -5,6 +5,8 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 FLOAT32, FILTERED, COMPRESSED = ARMS = ("float32", "filtered", "16x")
+TRUE_MOMENT = "true-moment"
+"""An arm that runs only when asked for: see `moments`."""
 # Rates were chosen on seeds below 100.
 SEEDS = (101, 102, 103, 104, 105)
 UTTERANCES_IN_A_STEP = 32

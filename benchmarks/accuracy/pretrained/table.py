@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 from scipy import stats
 
-from .runs import COMPRESSED, FILTERED, FLOAT32, Result, Run
+from .runs import COMPRESSED, FILTERED, FLOAT32, TRUE_MOMENT, Result, Run
 
-PAIRS = (COMPRESSED, FLOAT32), (COMPRESSED, FILTERED), (FILTERED, FLOAT32)
+PAIRS = (COMPRESSED, FLOAT32), (COMPRESSED, FILTERED), (FILTERED, FLOAT32), (TRUE_MOMENT, FLOAT32)
 SCORES = "word_error_rate", "letter_error_rate", "loss"
 
 

@@ -13,10 +13,11 @@ from ringsum.torch import Batches, Job
 from torch import Tensor
 
 from ..leads import Filtered
+from .moments import TrueSecondMoment
 from .prepared import Prepared, autocast, device
 from .recognizers import Utterance
 from .recordings import is_held_out, spell
-from .runs import COMPRESSED, FILTERED, UTTERANCES_IN_A_STEP, Result, Run
+from .runs import COMPRESSED, FILTERED, TRUE_MOMENT, UTTERANCES_IN_A_STEP, Result, Run
 
 WARM_UP = 0.1
 CLIP_NORM = 1.0
@@ -63,6 +64,7 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
     parameters = [each for each in model.parameters() if each.requires_grad]
     optimizer = torch.optim.AdamW(parameters, run.rate, betas=(0.9, 0.98), fused=True)
     holdback = Holdback(parameters if run.arm == FILTERED else [])
+    oracle = TrueSecondMoment(model, run.members, **place) if run.arm == TRUE_MOMENT else None
     losses, totals, sent = [], {}, [0]
 
     def note_bytes(record: dict[str, Any]) -> None:
@@ -112,6 +114,10 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
             parts = [model.loss([*map(fetch, each)]) for each in passes(places)]
         return sum(summed for summed, _ in parts), sum(weight for _, weight in parts)
 
+    def loss_by_member(places: list[int]) -> tuple[Tensor, int]:
+        parts = [loss(each.tolist()) for each in np.split(np.array(places), run.members)]
+        return sum(oracle.add(summed) for summed, _ in parts), sum(weight for _, weight in parts)
+
     def update() -> None:
         due = range(job.step * workers, (job.step + 1) * workers)
         assert sorted(batch.unit for batch in job.batches) == [*due], "the arms' steps must match"
@@ -119,8 +125,11 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
         share = min(progress / WARM_UP, (1 - progress) / (1 - WARM_UP))
         optimizer.param_groups[0]["lr"] = run.rate * share
         holdback.apply(job.step, job.weight)
-        torch.nn.utils.clip_grad_norm_(parameters, CLIP_NORM)
-        optimizer.step()
+        if oracle:
+            oracle.step(optimizer, job.weight, CLIP_NORM)
+        else:
+            torch.nn.utils.clip_grad_norm_(parameters, CLIP_NORM)
+            optimizer.step()
         losses.append(job.loss)
 
     def score(places: list[int]) -> dict[str, Any]:
@@ -138,7 +147,8 @@ def train(run: Run, prepared: Prepared, workers: int, **place: Any) -> Result:
     everything = range(len(utterances))
     test_set = Batches(everything, lambda *_: passes(test), list)
     job.evaluate("test", score, test_set, then=totals.update, steps=run.steps)
-    job.run(loss, Batches(everything, order, list), steps=run.steps, update=update)
+    batches = Batches(everything, order, list)
+    job.run(loss_by_member if oracle else loss, batches, steps=run.steps, update=update)
 
     said, values = totals["said"], sum(map(Tensor.numel, parameters))
     float32_bytes = 2 * (workers - 1) / workers * 4 * values * (len(sent) - 2)

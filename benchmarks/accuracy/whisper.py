@@ -1,10 +1,12 @@
 """Runs the Whisper example at 16x and in float32, each through a kill, a drain and a pause."""
 
 import argparse
+import json
 import math
 import re
 import shutil
 import sys
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,11 +14,14 @@ import numpy as np
 from ringsum.core.errors import LOST
 from ringsum.lab import Fleet
 
+from . import round_bytes
+from .round_bytes import PREFIX, Round
+
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples" / "recipe" / "finetune_whisper.py"
 ARMS, LOG = ("16x", "float32"), "output.txt"
+LAUNCH = "launch"
 WORKERS = 4
 KILL_AT, DRAIN_AT, PAUSE_AT = 5, 20, 35
-LEAST_COMPRESSION = 15
 MOST_GAP_PERCENT = 5
 """Of the held-out loss. Faults change which batches share a step, so the runs are not paired."""
 
@@ -27,12 +32,11 @@ class Course:
 
     values: int = 0
     losses: dict[int, float] = field(default_factory=dict)
-    compressions: dict[int, float] = field(default_factory=dict)
-    """At least so much, by the bytes of the log's writer, in each step but its first."""
     held_out: list[tuple[float, float]] = field(default_factory=list)
     """Each evaluation's loss and word error rate."""
-    _sent: dict[str, tuple[int, int]] = field(default_factory=dict)
-    """Each writer's last step, and its bytes by then."""
+    launches: list[list[Round]] = field(default_factory=list)
+    _lives: Counter[str] = field(default_factory=Counter)
+    """How many processes each worker has had."""
 
     @classmethod
     def read(cls, log: Path) -> "Course":
@@ -42,20 +46,18 @@ class Course:
         return course
 
     def hear(self, writer: str, line: str) -> None:
-        if found := re.match(r"(\d+) values are trained", line):
+        if writer == LAUNCH:
+            self.launches.append([])
+        elif found := re.match(r"(\d+) values are trained", line):
             self.values = int(found[1])
-            self._sent.pop(writer, None)  # It is a new process.
+            self._lives[writer] += 1
+        elif line.startswith(PREFIX):
+            figures = json.loads(line.removeprefix(PREFIX))
+            self.launches[-1].append(Round(f"{writer}, life {self._lives[writer]}", *figures))
         elif found := re.match(r"step \d+: (\d+) errors in (\d+) words, loss (\S+)", line):
             self.held_out.append((float(found[3]), int(found[1]) / int(found[2])))
-        elif found := re.match(r"step (\d+): loss (\S+), (\d+) workers, (\d+) late, (\d+) ", line):
-            step, workers, late, sent = (int(found[at]) for at in (1, 3, 4, 5))
-            last, before = self._sent.get(writer, (None, 0))
-            self.losses[step], self._sent[writer] = float(found[2]), (step, sent)
-            if last == step - 1:
-                # The log does not count members that only relay. At most one is away at a time.
-                members = min(max(workers + late, WORKERS - 1), WORKERS)
-                float32_bytes = 2 * (members - 1) / members * 4 * self.values
-                self.compressions[step] = float32_bytes / (sent - before)
+        elif found := re.match(r"step (\d+): loss (\S+),", line):
+            self.losses[int(found[1])] = float(found[2])
 
 
 def main() -> None:
@@ -77,11 +79,16 @@ def main() -> None:
     for epoch, (a, b) in enumerate(zip(exact.held_out, ours.held_out, strict=True)):
         cells = " | ".join(f"{loss:.4f}, {rate:.1%}" for loss, rate in (a, b))
         print(f"| held-out loss and word error rate, after {epoch} epochs | {cells} |")
-    ratios = ours.compressions
-    print(f"{len(ratios)} steps: median {np.median([*ratios.values()]):.1f}x,", end=" ")
-    print(f"least {min(ratios.values()):.1f}x")
-    if wide := {step: f"{it:.1f}x" for step, it in ratios.items() if it < LEAST_COMPRESSION}:
-        raise SystemExit(f"These steps were under {LEAST_COMPRESSION}x: {wide}")
+    verdicts = [round_bytes.judge(rounds, ours.values) for rounds in ours.launches]
+    for number, verdict in enumerate(verdicts, start=1):
+        once = [*verdict.once.values()]
+        print(f"launch {number}: {verdict.overall:.1f}x in all, apart from exact saves")
+        print(f"  {len(once)} steps took one attempt: median {np.median(once):.1f}x,", end=" ")
+        print(f"least {min(once):.1f}x")
+        print("  repeated steps:", {at: f"{it:.1f}x" for at, it in verdict.repeated.items()})
+        print("  float32 sums for exact saves:", len(verdict.saves))
+    if failures := [failure for verdict in verdicts for failure in verdict.failures]:
+        raise SystemExit(f"Too many bytes for {round_bytes.LEAST_COMPRESSION}x: {failures}")
     if (gap := 100 * (ours.held_out[-1][0] / exact.held_out[-1][0] - 1)) > MOST_GAP_PERCENT:
         raise SystemExit(f"The held-out loss ends {gap:.1f}% above float32's")
 
@@ -90,12 +97,14 @@ def train(folder: Path, epochs: int) -> None:
     """The folder's name says whether the sums are float32."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
-    command = [sys.executable, str(EXAMPLE), f"--folder={folder}/job", f"--epochs={epochs}"]
+    command = [sys.executable, "-m", round_bytes.__name__, str(EXAMPLE)]
+    command += [f"--folder={folder}/job", f"--epochs={epochs}"]
     env = {"OMP_NUM_THREADS": "1", "RINGSUM_UNCOMPRESSED": str(int(folder.name == "float32"))}
     course, faults = Course(), {DRAIN_AT, PAUSE_AT}
 
     def hear(worker: str, line: str, _is_error: bool) -> None:
-        print(f"{folder.name} {worker}: {line}", flush=True)
+        if not line.startswith(PREFIX):
+            print(f"{folder.name} {worker}: {line}", flush=True)
         with (folder / LOG).open("a") as log:
             log.write(f"{worker}: {line}\n")
         course.hear(worker, line)
@@ -106,6 +115,7 @@ def train(folder: Path, epochs: int) -> None:
             )
 
     for words, expected in ([f"--kill-at={KILL_AT}"], LOST), ([], 0):
+        hear(LAUNCH, " ".join(words), False)
         with Fleet(command + words, WORKERS, env=env, output=hear) as fleet:
             fleet.start()
             if (code := fleet.wait(restarts=1)) != expected:

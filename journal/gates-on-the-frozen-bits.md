@@ -15,3 +15,7 @@ This was committed before any run had begun. Runs are of 16fe9bce, run once, and
 | 5 | the recognizer's gate, in whole rows: the first, ten resumes, ten flushes, ScaledAdam, and the two long ones | 101 and up, then 201 | 6 |
 | 6 | `make recipe-gate` | its own | what is left |
 | 7 | `make accuracy`, the three rows with 8 workers | its own | what is left |
+
+**Added after seed 1**, where `early_steps=0` closed Whisper's gap and `shrink=0` did not. On the gate's text that cost 0.2%, and `early_steps=30` cost nothing.
+So 30 is the one candidate for a new default. It runs on Whisper's seeds 1 to 3, and on all 14 tasks of `make job-accuracy` with their seeds 401 to 405.
+It becomes the default if it helps Whisper on those seeds, and no task gets worse by over two standard errors and 0.1%. Whisper's seeds 101 to 110 then confirm it, whatever they give.

@@ -136,8 +136,10 @@ impl Decision<'_> {
             caught_up.iter().any(|rank| !evicted.contains_key(&rank))
         };
         // But one that keeps both ends of a partition may fail too soon for anyone to come to its
-        // aid.
-        let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
+        // aid. A restart or a newcomer is known only to the member that it has asked.
+        let has_asked_another = self.reports.proposers.iter().any(|rank| rank != self.writer);
+        let awaits_aid = !self.absent_had_time
+            && (has_asked_another || view.absent.iter().any(|a| a.reason.may_return()));
         // One wrong result may be a flipped bit. After a second, no retry will help.
         let is_split_again = view.split != Split::No && end.round == view.start.round;
         let mut split = match is_tie {

@@ -277,6 +277,22 @@ def forged(original: Path, doctor: Callable[[Forgery], None], folder: Path) -> V
     return check(folder)
 
 
+@pytest.mark.parametrize("is_written_off_first", [True, False])
+def test_a_second_leave_delivers_what_the_first_gave_up_unless_that_is_written_off_by_then(
+    true_record: Path, tmp_path: Path, is_written_off_first: bool
+) -> None:
+    def doctor(forgery: Forgery) -> None:
+        a_leaver_is_told_that_its_lost_residual_was_delivered(forgery)
+        run, index = forgery.find(second := forgery.all("left", step=0)[0])
+        run.insert(index, second | {"flushed": False})
+        told = (lost for entry in forgery.all("told") for lost in entry["write_offs"])
+        step = min(step for name, _, step in told if name == run[0]["worker"])
+        second["step"] = step if is_written_off_first else step - 1
+
+    violations = forged(true_record, doctor, tmp_path).violations
+    assert any("had delivered it" in each for each in violations) != is_written_off_first
+
+
 def test_a_write_off_accounts_for_a_residual_that_nobody_saw(
     true_record: Path, tmp_path: Path
 ) -> None:

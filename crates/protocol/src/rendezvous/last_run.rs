@@ -351,3 +351,20 @@ impl LastRun {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::tests::ring;
+
+    #[test]
+    fn a_large_run_has_ended_only_once_all_its_members_have_been_tried() {
+        let mut run = LastRun::new(Arc::new(ring(MEMBERS_TRIED + 1)));
+        let rounds = [MEMBERS_TRIED, MEMBERS_TRIED + 1].map(|tried| {
+            assert_eq!(run.next_round(Incarnation(99), true).len(), tried);
+            run.hear(Heard::Ended, Duration::ZERO);
+            run.has_ended(&Orders::default())
+        });
+        assert_eq!(rounds, [false, true]);
+    }
+}

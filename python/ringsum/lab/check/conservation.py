@@ -45,6 +45,7 @@ class _Version:
     sights: list[Entry] = field(default_factory=list)
     is_delivered: bool = False
     """So `leave()` said."""
+    is_given_up: bool = False
     in_transit_until: float = -math.inf
     """The last step in which members may have inherited some of it."""
 
@@ -67,6 +68,13 @@ class _Version:
     def is_unseen(self) -> bool:
         is_gone = self.write_offs and not self.norm
         return not self.is_known_to_be_zero and bool(is_gone or not self.sights)
+
+    def note_leave(self, left: Entry) -> None:
+        """What one leave has given up, and a view has written off, a restart no longer holds."""
+        own = [step for name, step in self.write_offs if name != EVERYONE]
+        is_gone = self.is_given_up and max(own, default=math.inf) <= left["step"]
+        self.is_delivered |= left["flushed"] and not is_gone
+        self.is_given_up |= not left["flushed"]
 
     def ties(self, step: int) -> bool:
         """Whether that step cannot be balanced without the next."""
@@ -155,7 +163,8 @@ class Ledger:
             if earlier := bisect_left(skips, next_step):
                 version = max(version, skips[earlier - 1])
 
-            versions[version].is_delivered |= kind == "left" and entry["flushed"]
+            if kind == "left":
+                versions[version].note_leave(entry)
             if is_relaunch or kind in ("left", "restored"):
                 versions[version].sights.append(_NOTHING)
             # Otherwise there is no telling which version it saw.

@@ -25,7 +25,6 @@ from ringsum.core.errors import (
     TooFarBehind,
     Unfinished,
     WorkerLost,
-    WorkerMissing,
 )
 from ringsum.core.joining import join
 from ringsum.core.pending import Pending
@@ -61,7 +60,6 @@ __all__ = [
     "TooFarBehind",
     "Unfinished",
     "WorkerLost",
-    "WorkerMissing",
     "WriteOff",
     "join",
     "simd_level",

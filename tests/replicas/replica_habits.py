@@ -51,12 +51,10 @@ def ranks_samplers_and_sums_mean_the_job():
         assert count == metric.compute() == 4
         seen = model.collectives.gather_objects([*DistributedSampler(range(40))])
         assert sorted(sample for each in seen.values() for sample in each) == [*range(40)]
-        dist.broadcast_object_list(sent := [model.is_leader], model.leader)
+        dist.broadcast_object_list(sent := [model.is_leader], 0)
         assert sent == [True]
         if os.environ["RANK"] == "0":
             torch.save({}, f"by-{rank}")
-        with pytest.raises(Unsupported, match="group=replica"):
-            ringsum.replicas.locally()
 
     assert not any(run(script)) and [*Path().glob("by-*")] == [Path("by-0")]
 
@@ -68,10 +66,7 @@ def a_separate_launch_is_refused_unless_the_script_knows_of_it():
         module, optimizer = build("sharded")
         train(model := DataParallel(module, optimizer, own_ranks=True), optimizer)
         assert model.collectives.sum(rank) == 6 and ringsum.replicas.world_size() == 4
-        with ringsum.replicas.locally():
-            assert dist.get_rank() == rank % 2
-        with pytest.raises(Unsupported, match="has no rank"):
-            print(model.leader)
+        assert dist.get_rank() == rank % 2
         with pytest.raises(ringsum.Error, match=r"only ringsum\.replicas\.DataParallel"):
             ringsum.torch.DataParallel(*build("whole"))
 

@@ -91,16 +91,6 @@ class CallMismatch(Error):
     """The workers made different collectives. Every caller raises it, and the run is over."""
 
 
-class _NamesWorkers(Error):
-    def __init__(self, message: str, workers: tuple[str, ...] = ()) -> None:
-        super().__init__(message)
-        self.workers = workers
-
-
-class WorkerMissing(_NamesWorkers):
-    """Never raised: a collective that lacks a worker raises `WorkerLost`."""
-
-
 class WorkerLost(Error):
     """A job in lockstep is over. Every worker raises the same, and exits with `LOST`."""
 
@@ -116,16 +106,16 @@ class CollectiveTimeout(WorkerLost):
     """`workers` are alive, and did not come to a collective in time."""
 
 
-class SaveFailed(_NamesWorkers):
+class SaveFailed(Error):
     """The writer could not save or remove a file, as on a full disk. Every caller raises it."""
 
     def __init__(
         self, message: str, workers: tuple[str, ...] = (), draft: str | None = None
     ) -> None:
-        super().__init__(message, workers)
-        self.draft = draft
-        """Where a whole draft has been kept, if there was one."""
+        super().__init__(message)
+        self.workers, self.draft = workers, draft
+        """Those on which it failed, and where a whole draft has been kept, if there was one."""
 
 
-class Unfinished(_NamesWorkers):
+class Unfinished(Error):
     """The job is over, and its result may not have been saved."""

@@ -5,7 +5,7 @@ import os
 import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
 import accelerate
 import torch
@@ -100,12 +100,11 @@ class Accelerator(accelerate.Accelerator):
             usual = {*names}
             names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)
             names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
-            names.update(leader=0, last_step=None)
+            names["last_step"] = None
             state.after_step = lambda step: names.update(last_step=step)
             names["flush"] = state.flush
             names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
             names["flush_at"] = lambda step: flushes.add(step, names["step"])
-            names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))
             names["__getstate__"] = state_for_a_copy
             ours = names.keys() - usual
             self._trained.append(prepared)
@@ -217,13 +216,6 @@ class Accelerator(accelerate.Accelerator):
         is_mid_step = any(each.get("is_mid_step") for each in states.values())
         unapplied = None if held is None else held + self.step % self.gradient_accumulation_steps
         return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied, is_mid_step)
-
-
-def _refuse_the_wrappers_method(*_: object) -> NoReturn:
-    raise Unsupported(
-        "a prepared model is now a DDP. Use range() for its steps(), scale the loss for its "
-        "weigh(), and use accelerator.register_for_checkpointing() for its track()"
-    )
 
 
 def check_accelerator(accelerator: accelerate.Accelerator) -> None:

@@ -195,14 +195,6 @@ class Epochs:
         if not self.is_in_epochs:
             self._loaded = place
 
-    def __getattr__(self, name: str) -> Any:
-        if name in ("samples", "counted", "lost", "postponed", "dropped", "progress"):
-            raise AttributeError(
-                f"Accelerate now deals the batches, and all of them count. Remove loader.{name} "
-                "from the script, or use model.step and loader.steps_per_epoch"
-            )
-        return super().__getattr__(name)  # type: ignore[misc]
-
     def __iter__(self: Any) -> Iterator[Any]:
         begin, sums, self._is_read = super().__iter__, self._sums, True  # type: ignore[misc]
         if not (self.is_in_epochs or self._counts_itself):

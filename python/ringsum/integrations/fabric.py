@@ -1,7 +1,7 @@
 """Lightning Fabric: `Fabric(strategy=RingsumStrategy())`."""
 
 from contextlib import AbstractContextManager, nullcontext
-from typing import Any, NoReturn
+from typing import Any
 
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
@@ -11,19 +11,6 @@ from ringsum import replicas
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
-from ringsum.torch.errors import Unsupported
-
-_LENT = (
-    "steps",
-    "save",
-    "flush",
-    "flush_every",
-    "flush_at",
-    "weigh",
-    "track",
-    "collectives",
-    "ring",
-)
 
 
 class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
@@ -50,10 +37,6 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         kind = replicas.DataParallel if "replica" in self.ringsum.settings else DataParallel
         self.model = kind(module, optimizers, **found | self.ringsum.next_settings())
         self.ringsum.states.append(self.model)
-        # The model that Fabric returns looks names up in the script's module, past our wrapper.
-        names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
-        names |= {"is_leader": self.model.is_leader, "step": _Step()}
-        vars(module).update({k: each for k, each in names.items() if not hasattr(module, k)})
         return self.model, optimizers, *scheduler
 
     def setup_module(self, module: nn.Module) -> Any:
@@ -94,35 +77,6 @@ class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
         if enabled and isinstance(module, DataParallel | DistributedDataParallel):
             return module.no_sync()
         return nullcontext()
-
-
-class _Lent:
-    """A part of the wrapper. A copy or a pickle of the module has None in its place."""
-
-    def __init__(self, part: Any) -> None:
-        self._part = part
-
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        return self._part(*args, **kwargs)
-
-    def __getattr__(self, name: str) -> Any:
-        if name.startswith("_"):
-            raise AttributeError(name)
-        return getattr(self._part, name)
-
-    def __reduce__(self) -> Any:
-        return type(None), ()
-
-
-class _Step:
-    """A number cannot be lent, since it would change while the script held it."""
-
-    def _refuse(self, *_: object) -> NoReturn:
-        raise Unsupported("under Fabric, write fabric.strategy.model.step in place of model.step")
-
-    __bool__ = __index__ = __format__ = __str__ = __mod__ = __floordiv__ = __truediv__ = _refuse
-    __eq__ = __lt__ = __le__ = __gt__ = __ge__ = __add__ = __sub__ = __mul__ = __hash__ = _refuse
-    __reduce__ = _Lent.__reduce__
 
 
 def _is_resumable(state: Any) -> bool:

@@ -26,7 +26,6 @@ logger = logging.getLogger("ringsum")
 
 KEY, FILE = "ringsum", "ringsum.pt"
 """Where a checkpoint that is a dict, or a folder, has our part."""
-_OF_THE_WRAPPER = ("also", "scheduler", "broadcast_buffers", "shared_buffers", "check_replicas")
 _PORTS_OF_GROUPS = 8
 
 _jobs: list[str] = []
@@ -58,11 +57,6 @@ class Hooks:
 
         `step` is called as each sum begins, and gives the framework's count of steps.
         """
-        if needless := sorted(self.settings.keys() & _OF_THE_WRAPPER):
-            raise Unsupported(
-                f"leave out {needless[0]}=, since the framework's own DDP now wraps the model. "
-                "Keep the script's state in the framework's checkpoint, from which all restart"
-            )
         kind = replicas.HookState if "replica" in self.settings else HookState
         for ddp in model.modules():
             if isinstance(ddp, DistributedDataParallel) and ddp not in _hooked:

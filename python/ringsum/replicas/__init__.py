@@ -27,8 +27,8 @@ import atexit
 from ringsum.replicas import gloo
 from ringsum.replicas.hook import HookState
 from ringsum.replicas.parallel import DataParallel
-from ringsum.replicas.place import locally, rank, world_size
+from ringsum.replicas.place import rank, world_size
 
-__all__ = ["DataParallel", "HookState", "locally", "rank", "world_size"]
+__all__ = ["DataParallel", "HookState", "rank", "world_size"]
 
 atexit.register(gloo.wait_until_idle)

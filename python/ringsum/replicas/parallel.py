@@ -73,15 +73,6 @@ class DataParallel(parallel.DataParallel):
         """True on every process of the first replica. `is_leader` is true only on its first."""
         return self.collectives.leads
 
-    @property
-    def leader(self) -> int:
-        if not self._place.is_separate:
-            return 0
-        raise Unsupported(
-            "the default group is this replica alone, so the leader has no rank in it; use "
-            "model.collectives.broadcast(values)"
-        )
-
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         output = super().call(function, *args, **kwargs)
         if self._layout.sharded and function is not self.module:

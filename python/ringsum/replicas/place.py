@@ -6,7 +6,6 @@ a *separate* launch, which sets RINGSUM_REPLICA, each replica has a default grou
 
 import os
 from collections.abc import Mapping
-from contextlib import AbstractContextManager, nullcontext
 from datetime import timedelta
 from itertools import chain
 from typing import Any
@@ -109,13 +108,6 @@ def rank() -> int:
 def world_size() -> int:
     """The job's processes. In a separate launch the replicas must be of one size."""
     return _groups()[1] * dist.get_world_size()
-
-
-def locally() -> AbstractContextManager[None]:
-    """Marks calls of `torch.distributed` that mean this replica, as all do in a separate launch."""
-    if not _is_separate():
-        raise Unsupported("the default group is the whole job, so give those calls group=replica")
-    return nullcontext()
 
 
 def check_sizes(processes: float, members: int) -> None:

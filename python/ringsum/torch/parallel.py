@@ -168,10 +168,6 @@ class DataParallel(nn.Module):
         """Whether this is rank 0."""
         return self.collectives.is_leader
 
-    @property
-    def leader(self) -> int:
-        return 0
-
     def steps(self, start_or_stop: int, stop: int | None = None, /) -> Iterator[int]:
         """As `range`, except that with no start it goes on from `step`, as a resume must.
 

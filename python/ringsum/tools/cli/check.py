@@ -21,7 +21,6 @@ def require_checkout() -> None:
 def check(
     record: Annotated[Path, typer.Argument(help="A folder that `ringsum lab --record` wrote.")],
     allowance: options.Allowance = 0.0,
-    timed: Annotated[bool, typer.Option("--timed", hidden=True, help="Always so.")] = True,
 ) -> None:
     """Checks what a job's callers submitted and got back against each promise.
 

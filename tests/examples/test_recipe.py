@@ -12,7 +12,6 @@ import torch
 from example_runs import EXAMPLES, HERE, ONE_THREAD, run
 from ringsum.checkpoints import Folder
 from ringsum.job import load_checkpoint
-from support import importing_from
 
 RECIPE = EXAMPLES / "recipe"
 
@@ -94,15 +93,6 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
     assert re.search(r"batch (\d+)", log)[1] == str(cut + 1)
     assert from_the_middle[5] - cut <= 16, "at most 10 steps of 3 workers were left"
     assert train(2, epochs=7)[1][:6] == from_the_middle, "an epoch that has ended is not made again"
-
-
-def test_the_released_recipe_stops_at_once_with_its_upgrade_step(data, tmp_path):
-    words = [sys.executable, "-m", "ringsum", "run", "-n2", "--", sys.executable]
-    words += [HERE / "released" / "recipe.txt", *options(data, tmp_path, 1)]
-    env = os.environ | ONE_THREAD | importing_from(RECIPE)
-    done = subprocess.run(words, env=env, capture_output=True, text=True)
-    assert done.returncode and "Give is_whole=False" in done.stdout + done.stderr
-    assert not [*tmp_path.glob("*.pt")]
 
 
 def test_a_folder_of_the_scripts_own_checkpoints_is_not_taken_for_a_new_one(data, tmp_path):

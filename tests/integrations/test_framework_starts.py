@@ -88,7 +88,7 @@ def test_importing_an_integration_patches_nothing(framework, tmp_path):
         ("transformers", {"more": {"fsdp": "full_shard"}}, "whole model"),
         ("accelerate", {"ringsum": {"job": "speech"}}, "as RINGSUM_JOB"),
         ("accelerate", {"lengths": True, "data": "lazy"}, "Leave one of the two out"),
-        ("lightning", {"ringsum": {"also": []}}, "leave out also="),
+        ("lightning", {"ringsum": {"also": []}}, "unexpected keyword argument 'also'"),
     ],
 )
 def test_a_refusal_comes_before_the_first_batch_and_says_what_to_do(

@@ -4,8 +4,12 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
+from functools import partial
+
+from ringsum.core.fields import option
 
 _PREFIXES = {"": 1.0, "k": 1e3, "m": 1e6, "g": 1e9}
+_option = partial(option, rich_help_panel="The lab's network")
 
 
 class Queue(str, Enum):
@@ -19,15 +23,14 @@ class Queue(str, Enum):
 class Topology:
     rate: float | None = None
     """Bits a second on each host's link, each way. None leaves the links unshaped."""
-    rack_size: int = 16
-    oversubscription: float = 1.0
-    """A rack's links together over its uplink. At 1 the uplink is never a limit."""
-    queue: Queue = Queue.PRIORITY
-    mtu: int = 1500
+    rack_size: int = _option(16, "Workers in a rack.", min=1)
+    oversubscription: float = _option(1.0, "A rack's links together, over its uplink.", min=1)
+    queue: Queue = _option(Queue.PRIORITY, "Whether urgent packets pass a host's own data.")
+    mtu: int = _option(1500, "The largest packet.", min=576, max=65535)
     host_size: int = 1
     """How many workers share a host, and so its address and its link."""
-    loss: float = 0.0
-    """The share of packets lost on the way to a worker. One offloaded burst is lost whole."""
+    loss: float = _option(0.0, "The share of packets that is lost, such as 0.01.", min=0, max=1)
+    """On the way to a worker. One offloaded burst is lost whole."""
 
     def racks(self, workers: Sequence[str]) -> dict[str, list[str]]:
         starts = range(0, len(workers), self.rack_size)

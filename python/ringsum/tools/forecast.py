@@ -8,6 +8,7 @@ import math
 from dataclasses import dataclass
 
 from ringsum import _core
+from ringsum.core.fields import option
 
 # A full Ethernet frame, and the TCP payload that it carries.
 _FRAME_OVER_PAYLOAD = 1514 / 1448
@@ -34,35 +35,30 @@ _VOTE_FAN_OUT = 16
 
 @dataclass(frozen=True)
 class FleetSpec:
-    workers: int
-    values: int
-    rate: float
+    workers: int = 0
+    values: int = 0
+    rate: float = 0.0
     """Bits a second on each worker's link."""
-    tensors: int = 360
-    rack_size: int = 16
-    oversubscription: float = 1.0
-    halls: int = 1
-    """They share the workers equally."""
+    tensors: int = option(360, "In a gradient.", min=1)
+    rack_size: int = option(16, "Workers in a rack.", min=1)
+    oversubscription: float = option(1.0, "A rack's links together, over its uplink.", min=1)
+    halls: int = option(1, "They share the workers equally.", min=1)
     line_rate: float = math.inf
     """Bits a second into and out of each hall."""
     line_round_trip: float = 0.0
     cores: float = 8.0
     """That each worker can spare."""
-    threads: int | None = None
-    """As `join` takes them: in each process, and by default by the model's size."""
-    slowness: float = 1.0
-    """The time that a core takes, over the EPYC's."""
+    threads: int | None = option(None, "As join's. By default as on 16 cores or more.", min=1)
+    slowness: float = option(1.0, "A core's time over that of a half-busy Zen 3 EPYC.", min=0)
     round_trip: float = 200e-6
     bits: int = 2
     narrow_first_hops: bool = True
     """As `compression` has them, and `bits` does not."""
-    schedule: str = "auto"
+    schedule: str = option("auto", "auto, flat, nested or direct.")
     is_numpy: bool = False
-    processes: int | None = None
-    """In each worker, if that is a replica."""
+    processes: int | None = option(None, "Each worker is a replica of so many.", min=1)
     is_sharded: bool = False
-    bus: float = 25e9
-    """Bytes a second between the host and each of a replica's GPUs."""
+    bus: float = option(25e9, "Bytes a second from the host to each of a replica's GPUs.", min=1)
 
     @property
     def held_values(self) -> float:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any
 
+from ringsum.core.fields import option
 from ringsum.core.widths import DEFAULT_COMPRESSION
 
 SIMULATED_BUS_BYTES_PER_S = 12e9
@@ -51,31 +52,34 @@ class Mix(str, Enum):
 
 @dataclass(frozen=True)
 class BenchJob:
-    workers: int
-    values: int
-    mix: Mix = Mix.SPEECH
+    workers: int = 0
+    values: int = 0
+    mix: Mix = option(Mix.SPEECH, "A speech model's tensors, 600 equal ones, or one.")
     backend: Backend = Backend.RINGSUM
-    dtype: Dtype = Dtype.FLOAT32
-    device: Device = Device.CPU
-    """These two are the model's, where there is one."""
-    bits: int | None = None
-    compression: float = DEFAULT_COMPRESSION
-    """Chooses the widths unless `bits` is given, as in any job."""
-    schedule: str = "auto"
-    threads: int | None = None
-    steps: int = 10
-    warmup: int = 3
-    forward: float = 0.0
-    backward: float = 0.0
-    """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
-    micro_batches: int = 1
-    """They share those seconds, and the last one's backward pass hands the tensors in."""
+    dtype: Dtype = option(Dtype.FLOAT32, "The model's, for `torch`.")
+    device: Device = option(Device.CPU, "For `torch`. The simulated one copies 12 GB/s each way.")
+    bits: int | None = option(None, "In place of --compression: 1 to 8, or 32 for none.")
+    compression: float = option(
+        DEFAULT_COMPRESSION, "As a job's. The wire floor is a float32 ring's time over this."
+    )
+    schedule: str = option("auto", "auto, flat, nested or direct.")
+    threads: int | None = option(None, "For each worker.", min=1)
+    steps: int = option(10, "Timed steps.", min=1)
+    warmup: int = option(3, "Untimed steps before them.", min=0)
+    forward: float = option(0.0, "Seconds of forward pass.", min=0)
+    backward: float = option(0.0, "Seconds of backward pass, which the sum overlaps.", min=0)
+    micro_batches: int = option(1, "They share those seconds. The last hands tensors in.", min=1)
     tcp_compression: float | None = None
     """The bare TCP ring moves a float32 ring's bytes over this. By default, as the floor does."""
-    flush: bool = False
-    """Every step but the first is a flush."""
-    min_workers: int | None = None
-    """By default all: a step that left someone out would be another, smaller benchmark."""
+    # Times a checkpoint's step, and gains nothing: a flush took 1.27 to 1.32 times float32's wire
+    # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
+    # journal/flushes-and-absent-gradients.md.
+    flush: bool = option(False, "Flush in every step but the first.")
+    min_workers: int | None = option(
+        None,
+        "By default all. With fewer, 34 workers or more send fast heartbeats, as a job's do. A "
+        "step that skips one counts as wrong.",
+    )
     traced: bool = False
     """Gathers every worker's times at the end, and not only the slowest's."""
 

@@ -16,7 +16,7 @@ import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import Field, dataclass, field, fields
+from dataclasses import Field, dataclass, fields
 from enum import Enum
 from functools import partial
 from pathlib import Path
@@ -25,6 +25,7 @@ from typing import Any
 import numpy as np
 
 import ringsum
+from ringsum.core.fields import option
 from ringsum.core.step import Array
 from ringsum.lab.bench.gradients import Gradients
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes
@@ -75,38 +76,34 @@ class Order(str, Enum):
         return folder / f"{worker}.{self.value}"
 
 
-def _option(default: object, words: str) -> Any:
-    return field(default=default, metadata={"help": words})
-
-
-def _flag(option: Field[Any]) -> str:
-    return "--" + option.name.replace("_", "-")
+def _flag(each: Field[Any]) -> str:
+    return "--" + each.name.replace("_", "-")
 
 
 @dataclass(frozen=True, kw_only=True)
 class Load:
     """What each worker does. These are also the options of its command line."""
 
-    values: float = _option(100_000, "about how many a gradient has")
-    steps: float = _option(math.inf, "the job ends after this many")
-    seconds: float = _option(math.inf, "the job ends after this long")
-    compute: float = _option(0.0, "mean seconds of sleep before each step")
-    backward: float = _option(0.0, "seconds over which to hand tensors in, after an exact compute")
-    bad_input: float = _option(0.02, "the share of steps that someone spoils")
-    spikes: float = _option(0.0, "the share of steps with a gradient up to 1e6 times too large")
-    outlier: str = _option("", "a worker whose gradients are 30 times larger, and often late")
-    flushes: float = _option(0.0, "the share of steps that ask for a flush")
-    owes: bool = _option(False, "flushes are owed rounds, as under PyTorch; not with rollbacks")
-    stalls: bool = _option(False, "trainers may be stalled, so not all may abstain at once")
-    rollbacks: float = _option(0.0, "the share of steps after which all load a recent checkpoint")
-    absences: float = _option(0.0, "the share of steps that lack each tensor, or a gradient")
-    loaders: int = _option(0, "children to fork, as a data loader does")
-    signals: float = _option(0.0, "a second; each raises from a call, if in one")
-    forks: float = _option(0.0, "a second, between any two calls, of children that soon exit")
+    values: float = option(100_000, "about how many a gradient has")
+    steps: float = option(math.inf, "the job ends after this many")
+    seconds: float = option(math.inf, "the job ends after this long")
+    compute: float = option(0.0, "mean seconds of sleep before each step")
+    backward: float = option(0.0, "seconds over which to hand tensors in, after an exact compute")
+    bad_input: float = option(0.02, "the share of steps that someone spoils")
+    spikes: float = option(0.0, "the share of steps with a gradient up to 1e6 times too large")
+    outlier: str = option("", "a worker whose gradients are 30 times larger, and often late")
+    flushes: float = option(0.0, "the share of steps that ask for a flush")
+    owes: bool = option(False, "flushes are owed rounds, as under PyTorch; not with rollbacks")
+    stalls: bool = option(False, "trainers may be stalled, so not all may abstain at once")
+    rollbacks: float = option(0.0, "the share of steps after which all load a recent checkpoint")
+    absences: float = option(0.0, "the share of steps that lack each tensor, or a gradient")
+    loaders: int = option(0, "children to fork, as a data loader does")
+    signals: float = option(0.0, "a second; each raises from a call, if in one")
+    forks: float = option(0.0, "a second, between any two calls, of children that soon exit")
     # Gains a step whose time is the ring's and not the record's; by how much was not measured. Off
     # since a record without residuals cannot show their conservation. Turn it on only for timing.
     # See journal/fault-testing.md.
-    light: bool = _option(False, "for timing: thin digests, and no residuals")
+    light: bool = option(False, "for timing: thin digests, and no residuals")
 
     def arguments(self) -> list[str]:
         given = ((_flag(each), getattr(self, each.name)) for each in fields(Load))

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ringsum.lab import LabError, StoreKind, Topology
-from ringsum.lab.bench.job import Backend, BenchJob, Device, Dtype, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Device, Dtype
 from ringsum.tools.cli import options
 
 if TYPE_CHECKING:
@@ -22,7 +22,10 @@ if TYPE_CHECKING:
 _DEFAULT_VALUES = 16e6
 
 
+@options.with_groups
 def bench(
+    job: BenchJob,
+    lab: Topology,
     workers: Annotated[
         int | None,
         typer.Option(
@@ -33,9 +36,6 @@ def bench(
         list[float] | None,
         typer.Option(min=1, show_default="16e6", help="Values in a gradient. May be repeated."),
     ] = None,
-    mix: Annotated[
-        Mix, typer.Option(help="A speech model's tensors, 600 equal ones, or one.")
-    ] = BenchJob.mix,
     backend: Annotated[
         list[Backend] | None,
         typer.Option(
@@ -45,56 +45,13 @@ def bench(
             "`tcp` only moves bytes: as many as ringsum just did.",
         ),
     ] = None,
-    dtype: Annotated[Dtype, typer.Option(help="The model's, for `torch`.")] = BenchJob.dtype,
-    device: Annotated[
-        Device,
-        typer.Option(help="The model's, for `torch`. The simulated one copies 12 GB/s each way."),
-    ] = BenchJob.device,
-    compression: Annotated[
-        float, typer.Option(help="As a job's. The wire floor is a float32 ring's time over this.")
-    ] = BenchJob.compression,
-    bits: Annotated[
-        int | None, typer.Option(help="In place of --compression: 1 to 8, or 32 for none.")
-    ] = None,
-    schedule: Annotated[
-        str, typer.Option(help="auto, flat, nested or direct.")
-    ] = BenchJob.schedule,
-    threads: Annotated[int | None, typer.Option(min=1, help="For each worker.")] = None,
-    steps: Annotated[int, typer.Option(min=1, help="Timed steps.")] = BenchJob.steps,
-    warmup: Annotated[
-        int, typer.Option(min=0, help="Untimed steps before them.")
-    ] = BenchJob.warmup,
-    forward: Annotated[float, typer.Option(min=0, help="Seconds of forward pass.")] = 0.0,
-    backward: Annotated[
-        float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
-    ] = 0.0,
-    micro_batches: Annotated[
-        int, typer.Option(min=1, help="They share a step's forward and backward seconds.")
-    ] = BenchJob.micro_batches,
-    # Times a checkpoint's step, and gains nothing: a flush took 1.27 to 1.32 times float32's wire
-    # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
-    # journal/flushes-and-absent-gradients.md.
-    flush: Annotated[bool, typer.Option(help="Flush in every step but the first.")] = False,
-    min_workers: Annotated[
-        int | None,
-        typer.Option(
-            show_default="all",
-            help="With fewer, 34 workers or more send fast heartbeats, as a job's do. A step that "
-            "skips one counts as wrong.",
-        ),
-    ] = None,
     store: options.Store = StoreKind.COORDINATOR,
     as_json: Annotated[bool, typer.Option("--json", help="Print a JSON object a row.")] = False,
     # Shows where a step's time goes. Off since it keeps every event, at a cost that was not
     # measured. Give it when a step exposes more than it should. See journal/overlap.md.
     trace: Annotated[Path | None, typer.Option(help="Write a timeline for Perfetto.")] = None,
     rate: options.Rate = None,
-    rack_size: options.RackSize = Topology.rack_size,
-    oversubscription: options.Oversubscription = Topology.oversubscription,
-    queue: options.HostQueue = Topology.queue,
-    mtu: options.Mtu = Topology.mtu,
-    loss: options.Loss = Topology.loss,
-    slow_link: options.SlowLink = None,
+    slow_link: Annotated[float | None, options.rate("Of the last worker's link.")] = None,
 ) -> None:
     """Time the sum, beside its peers if asked, and check its answers.
 
@@ -107,42 +64,24 @@ def bench(
     from ringsum.lab.bench.remote import RemoteFleet
 
     backends = backend or [Backend.RINGSUM]
-    if (forward or backward) and not all(b.is_ringsum or b.is_torch for b in backends):
+    if (job.forward or job.backward) and not all(b.is_ringsum or b.is_torch for b in backends):
         raise typer.BadParameter("only ringsum is overlapped here; time its peers without compute")
-    if (dtype, device) != (Dtype.FLOAT32, Device.CPU) and not all(b.is_torch for b in backends):
+    is_plain = (job.dtype, job.device) == (Dtype.FLOAT32, Device.CPU)
+    if not (is_plain or all(b.is_torch for b in backends)):
         raise typer.BadParameter("--dtype and --device need --backend torch or job")
-    if flush and (backends != [Backend.RINGSUM] or not warmup):
+    if job.flush and (backends != [Backend.RINGSUM] or not job.warmup):
         raise typer.BadParameter("--flush needs --backend ringsum, and a step to warm up")
     with ExitStack() as stack:
         run: Callable[[BenchJob], Record | None]
         if workers:
-            lab = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
-            topology = lab if rate or loss else None
+            topology = replace(lab, rate=rate) if rate or lab.loss else None
             run = partial(run_locally, topology=topology, store=store, slow_link=slow_link)
         elif "RINGSUM_COORDINATOR" in os.environ:
             fleet = stack.enter_context(closing(RemoteFleet()))
             run, workers = fleet.run, fleet.workers
         else:
             raise typer.BadParameter("give -n, or set RINGSUM_COORDINATOR to be one of a fleet")
-        job = BenchJob(
-            workers,
-            values=0,
-            mix=mix,
-            dtype=dtype,
-            device=device,
-            bits=bits,
-            compression=compression,
-            schedule=schedule,
-            threads=threads,
-            steps=steps,
-            warmup=warmup,
-            forward=forward,
-            backward=backward,
-            micro_batches=micro_batches,
-            flush=flush,
-            min_workers=min_workers,
-            traced=trace is not None,
-        )
+        job = replace(job, workers=workers, traced=trace is not None)
         sizes = map(int, values or [_DEFAULT_VALUES])
         jobs = [replace(job, values=size, backend=peer) for size in sizes for peer in backends]
         _report(_measure(jobs, run, rate), as_json, trace)

@@ -17,18 +17,15 @@ def _fault(words: str, **more: Any) -> Any:
     return typer.Option(help=words, rich_help_panel=_FAULTS, **more)
 
 
+@options.with_groups
 def lab(
     workers: options.Workers,
+    topology: Topology,
     command: Annotated[list[str] | None, typer.Argument(help="What each worker runs.")] = None,
     store: options.Store = StoreKind.COORDINATOR,
     restarts: options.Restarts = 0,
     processes: options.Processes = None,
     rate: options.Rate = None,
-    rack_size: options.RackSize = Topology.rack_size,
-    oversubscription: options.Oversubscription = Topology.oversubscription,
-    queue: options.HostQueue = Topology.queue,
-    mtu: options.Mtu = Topology.mtu,
-    loss: options.Loss = Topology.loss,
     record: Annotated[Path | None, _fault("Where to record what every caller saw.")] = None,
     faults: Annotated[str, _fault("In order, such as kill,split,kill-at-voted.")] = "",
     random_faults: Annotated[int, _fault("How many to draw after those.", min=0)] = 0,
@@ -36,16 +33,10 @@ def lab(
     schedule: Annotated[str, _fault("auto, flat, nested or direct.")] = "auto",
     values: Annotated[float, _fault("In each gradient.", min=1)] = 1e5,
     compute: Annotated[float, _fault("Mean seconds between steps.", min=0)] = 0.02,
-    # --signals and --forks gain faults inside and between calls; how many more bugs they find was
-    # not measured. Off since they disturb the timing of the other faults. Give them after a change
-    # to calls or to what a child inherits. See journal/interrupts.md and
-    # journal/forked-children.md.
-    signals: Annotated[float, _fault("A second, that interrupt calls.", min=0)] = 0.0,
-    forks: Annotated[float, _fault("A second, by each worker.", min=0)] = 0.0,
     allowance: options.Allowance = 0.0,
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
-    topology = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
+    topology = replace(topology, rate=rate)
     if record and processes:
         raise typer.BadParameter("for faults on replicas, run python -m benchmarks.replicas.faults")
     if record and not command:
@@ -54,7 +45,6 @@ def lab(
         from ringsum.lab.faults.scene import RecordedJob
 
         job = RecordedJob(workers, store, topology, schedule, values=values, compute=compute)
-        job = replace(job, signals=signals, forks=forks)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record, allowance)

@@ -1,24 +1,50 @@
 """Options that several subcommands share."""
 
+import inspect
+from collections.abc import Callable
+from dataclasses import fields, is_dataclass
+from functools import wraps
+from inspect import Parameter
+from itertools import chain
 from typing import Annotated, Any
 
 import typer
 
 from ringsum.core.launchers import job_name
 from ringsum.core.names import expand
-from ringsum.lab import Queue, StoreKind, parse_rate
+from ringsum.lab import StoreKind, parse_rate
 from ringsum.tools.watch import Observer
 
 
-def _network(words: str, *names: str, **more: Any) -> Any:
-    return typer.Option(*names, help=words, rich_help_panel="The lab's network", **more)
+def with_groups(command: Callable[..., None]) -> Callable[..., None]:
+    """A parameter that is a dataclass stands for its `option` fields, and gets one of those."""
+    own = inspect.signature(command).parameters.values()
+    groups = {each.name: each.annotation for each in own if is_dataclass(each.annotation)}
+    members = {name: [it for it in fields(kind) if it.metadata] for name, kind in groups.items()}
+
+    @wraps(command)
+    def grouped(**given: Any) -> None:
+        for name, kind in groups.items():
+            given[name] = kind(**{it.name: given.pop(it.name) for it in members[name]})
+        command(**given)
+
+    flat = [each.replace(kind=each.KEYWORD_ONLY) for each in own if each.name not in groups]
+    for it in chain(*members.values()):
+        option = typer.Option(it.default, **it.metadata)
+        flat.append(Parameter(it.name, Parameter.KEYWORD_ONLY, default=option, annotation=it.type))
+    grouped.__annotations__ = {each.name: each.annotation for each in flat}
+    vars(grouped)["__signature__"] = inspect.Signature(flat)
+    return grouped
 
 
-def _rate(text: str) -> float:
-    try:
-        return parse_rate(text)
-    except ValueError as error:
-        raise typer.BadParameter(str(error)) from None
+def rate(words: str) -> Any:
+    def parse(text: str) -> float:
+        try:
+            return parse_rate(text)
+        except ValueError as error:
+            raise typer.BadParameter(str(error)) from None
+
+    return typer.Option(parser=parse, metavar="RATE", help=words)
 
 
 def observer(coordinator: str, job: str | None, secret: str | None = None) -> Observer:
@@ -37,6 +63,7 @@ Coordinator = Annotated[
     ),
 ]
 JobName = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
+Rate = Annotated[float | None, rate("Of each worker's link, each way, such as 10gbit.")]
 Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
 Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
 Processes = Annotated[
@@ -64,24 +91,10 @@ Allowance = Annotated[
     float,
     typer.Option(min=0, help="Seconds by which a recovery may pass its bound, on a busy machine."),
 ]
-Loss = Annotated[float, _network("The share of packets that is lost, such as 0.01.", min=0, max=1)]
-_RATE = {"parser": _rate, "metavar": "RATE"}
-Rate = Annotated[
-    float | None, _network("Of each worker's link, each way, such as 10gbit.", "--rate", **_RATE)
-]
-SlowLink = Annotated[float | None, _network("Of the last worker's link.", **_RATE)]
-LineRate = Annotated[
-    float | None,
-    typer.Option(parser=_rate, metavar="RATE", help="Into and out of each hall, such as 40gbit."),
-]
 StateBytes = Annotated[
     float | None,
     typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
 ]
-RackSize = Annotated[int, _network("Workers in a rack.", min=1)]
-Oversubscription = Annotated[float, _network("A rack's links together, over its uplink.", min=1)]
-HostQueue = Annotated[Queue, _network("Whether urgent packets pass a host's own data.")]
-Mtu = Annotated[int, _network("The largest packet.", min=576, max=65535)]
 
 
 def host_names(names: str, option: str) -> list[str]:

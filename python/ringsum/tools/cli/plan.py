@@ -15,34 +15,21 @@ _CORES_PER_PROCESS = 4
 _WORTHWHILE_GAIN = 0.03
 
 
+@options.with_groups
 def plan(
+    fleet: FleetSpec,
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
     values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
     rate: options.Rate,
-    processes: options.Processes = None,
     sharded: Annotated[
         bool, typer.Option("--sharded", help="The model is cut over a replica's processes.")
     ] = False,
-    bus: Annotated[
-        float, typer.Option(min=1, help="Bytes a second from the host to each of a replica's GPUs.")
-    ] = FleetSpec.bus,
-    tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
-    rack_size: options.RackSize = FleetSpec.rack_size,
-    oversubscription: options.Oversubscription = FleetSpec.oversubscription,
-    halls: Annotated[int, typer.Option(min=1, help="They share the workers equally.")] = 1,
-    line_rate: options.LineRate = None,
+    line_rate: Annotated[float | None, options.rate("Into and out of each hall.")] = None,
     line_round_trip_ms: Annotated[float, typer.Option(min=0, help="Between halls.")] = 0,
     cores: Annotated[
         float | None,
         typer.Option(min=0.01, help="For each worker's sum. By default 8, or 4 for each process."),
     ] = None,
-    threads: Annotated[
-        int | None,
-        typer.Option(min=1, help="As join's. By default as on a machine of 16 cores or more."),
-    ] = None,
-    slowness: Annotated[
-        float, typer.Option(min=0, help="A core's time over that of a half-busy Zen 3 EPYC.")
-    ] = FleetSpec.slowness,
     # Gains a forecast for this machine's cores: with all of them busy, that EPYC's slowness is
     # 1.4. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See
     # journal/the-forecast.md.
@@ -60,42 +47,34 @@ def plan(
         bool, typer.Option("--numpy", help="The script calls `join`, with no PyTorch.")
     ] = False,
     bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
-    schedule: str = FleetSpec.schedule,
     state_bytes: options.StateBytes = None,
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:
     """Predict the time of a step, and say what limits it."""
     assert rate is not None
+    processes = fleet.processes
     if sharded and not processes:
         raise typer.BadParameter("--sharded needs --processes, the number in each replica")
-    if (line_rate or line_round_trip_ms) and halls == 1:
+    if (line_rate or line_round_trip_ms) and fleet.halls == 1:
         raise typer.BadParameter("a line joins halls: give --halls 2, or more")
     if measure:
         from ringsum.lab.bench.slowness import measure_slowness
 
-        slowness = measure_slowness()
+        fleet = replace(fleet, slowness=measure_slowness())
     narrow_first_hops, bits = bits is None, FleetSpec.bits if bits is None else bits
-    fleet = FleetSpec(
+    fleet = replace(
+        fleet,
         workers=workers,
         values=int(values),
         rate=rate,
-        tensors=tensors,
-        rack_size=rack_size,
-        oversubscription=oversubscription,
-        halls=halls,
         line_rate=line_rate or FleetSpec.line_rate,
         line_round_trip=line_round_trip_ms * 1e-3,
         cores=cores or (_CORES_PER_PROCESS * processes if processes else FleetSpec.cores),
-        threads=threads,
-        slowness=slowness,
         round_trip=round_trip_ms * 1e-3,
         bits=bits,
         narrow_first_hops=narrow_first_hops,
-        schedule=schedule,
         is_numpy=numpy,
-        processes=processes,
         is_sharded=sharded,
-        bus=bus,
     )
     try:
         step = forecast(fleet)
@@ -109,7 +88,7 @@ def plan(
     replica = _of_a_replica(fleet, memory, state_bytes) if processes else {}
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
-        figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
+        figures |= {"core_seconds": step.core_seconds, "slowness": fleet.slowness}
         figures |= {"memory_bytes": memory.usual, "peak_memory_bytes": memory.peak}
         figures |= {"sent_bytes": cost.mean_bytes, "line_bytes": cost.line_bytes, **replica}
         typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
@@ -126,14 +105,14 @@ def plan(
         "limited by": f"{step.limited_by} ({limits})",
         "exposed": f"{exposed:.3g} s, after a last backward pass of {last_backward:.3g} s",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
-        "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
+        "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {fleet.slowness:.2f}",
         "cores": f"{fleet.cores:g} are assumed, and {needed:.3g} would keep up with the links",
         "wire": f"{cost.mean_bytes / 1e9:.3g} GB each way, for each worker and step",
         "each worker": f"{cost.sockets} connections, and "
         f"{memory.usual / 1e9:.3g} GB beside its gradient",
         "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
-    if halls > 1:
+    if fleet.halls > 1:
         lines["each hall"] = f"{cost.line_bytes / 1e9:.3g} GB each way on its line, in each step"
     if micro_batches > 1 and backward and not numpy and 1 < bits <= 8:
         lines["two rounds"] = _of_two_rounds(fleet, step, backward, micro_batches)

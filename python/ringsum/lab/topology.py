@@ -4,12 +4,11 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
-from functools import partial
 
 from ringsum.core.fields import option
 
 _PREFIXES = {"": 1.0, "k": 1e3, "m": 1e6, "g": 1e9}
-_option = partial(option, rich_help_panel="The lab's network")
+_PANEL = {"rich_help_panel": "The lab's network"}
 
 
 class Queue(str, Enum):
@@ -23,13 +22,13 @@ class Queue(str, Enum):
 class Topology:
     rate: float | None = None
     """Bits a second on each host's link, each way. None leaves the links unshaped."""
-    rack_size: int = _option(16, "Workers in a rack.", min=1)
-    oversubscription: float = _option(1.0, "A rack's links together, over its uplink.", min=1)
-    queue: Queue = _option(Queue.PRIORITY, "Whether urgent packets pass a host's own data.")
-    mtu: int = _option(1500, "The largest packet.", min=576, max=65535)
+    rack_size: int = option(16, "Workers in a rack.", min=1, **_PANEL)
+    oversubscription: float = option(1.0, "A rack's links over its uplink.", min=1, **_PANEL)
+    queue: Queue = option(Queue.PRIORITY, "Whether urgent packets pass a host's data.", **_PANEL)
+    mtu: int = option(1500, "The largest packet.", min=576, max=65535, **_PANEL)
     host_size: int = 1
     """How many workers share a host, and so its address and its link."""
-    loss: float = _option(0.0, "The share of packets that is lost, such as 0.01.", min=0, max=1)
+    loss: float = option(0.0, "The share of packets lost, such as 0.01.", min=0, max=1, **_PANEL)
     """On the way to a worker. One offloaded burst is lost whole."""
 
     def racks(self, workers: Sequence[str]) -> dict[str, list[str]]:

@@ -105,7 +105,8 @@ def plan(
         "limited by": f"{step.limited_by} ({limits})",
         "exposed": f"{exposed:.3g} s, after a last backward pass of {last_backward:.3g} s",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
-        "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {fleet.slowness:.2f}",
+        "CPU": f"{step.core_seconds:.2g} core-seconds a step, "
+        f"at a slowness of {fleet.slowness:.2f}",
         "cores": f"{fleet.cores:g} are assumed, and {needed:.3g} would keep up with the links",
         "wire": f"{cost.mean_bytes / 1e9:.3g} GB each way, for each worker and step",
         "each worker": f"{cost.sockets} connections, and "

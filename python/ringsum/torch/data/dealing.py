@@ -11,8 +11,8 @@ from torch.utils import data
 from ringsum.core.collectives import Collectives
 from ringsum.torch.data import partition
 from ringsum.torch.data.partition import Deal, Indices
+from ringsum.torch.data.prefetch import Turn
 from ringsum.torch.data.same_data import check_same_data
-from ringsum.torch.data.source import Turn
 from ringsum.torch.errors import Unsupported
 
 _CUT = "workers", "batch_size", "accumulation", "drop_last", "lengths"
@@ -55,9 +55,11 @@ class Dealer:
         self._start(self._first)
         self.steps_per_epoch = len(self._steps)
         self.has_short_steps = self._is_short()
+        """In some step of each epoch, a worker may have a few batches but not `accumulation`."""
         shortest = min(map(len, self._steps)) // (self._first.workers * self._first.batch_size)
         are_level = self._first.drop_last and frames is None and shortest > 0
         self.needs_spares = self.has_short_steps and not are_level
+        """Some step may lack batches that `DistributedSampler` would not have padded it with."""
 
     @property
     def epoch(self) -> int:
@@ -77,6 +79,7 @@ class Dealer:
 
     @property
     def is_recut(self) -> bool:
+        """Whether this epoch may end in a short step because it has resumed at another size."""
         return not self.is_over and self._is_short()
 
     @property

@@ -21,8 +21,7 @@ from ringsum.torch.data.samplers import (
     seeded_part,
     unmark_epoch,
 )
-from ringsum.torch.data.source import Source
-from ringsum.torch.data.tally import Tally
+from ringsum.torch.data.tally import Source, Tally
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.weak import WeakHook

@@ -10,7 +10,7 @@ import numpy as np
 from ringsum.torch.data import partition
 from ringsum.torch.data.dealing import Dealer, deal_anew
 from ringsum.torch.data.partition import Deal, Indices, Lengths
-from ringsum.torch.data.source import Source
+from ringsum.torch.data.tally import Source
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")

@@ -18,9 +18,9 @@ from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
 from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.data.other_ranks import MOST_COPIES, OtherRanks
+from ringsum.torch.data.prefetch import Turn
 from ringsum.torch.data.same_data import fixed_random_numbers
 from ringsum.torch.data.samplers import is_stream, order_of, seeded_part, set_order
-from ringsum.torch.data.source import Turn
 from ringsum.torch.errors import Unsupported
 
 _HAS_MORE, _IS_REORDERED = 1, 2

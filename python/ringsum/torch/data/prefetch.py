@@ -1,14 +1,14 @@
 """Loads the batches of a worker's turns ahead of time, with the script's DataLoader settings."""
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from itertools import chain, islice, tee
 from typing import Any
 
 from torch.utils import data
 
 from ringsum.torch.data.samplers import is_stream
-from ringsum.torch.data.source import Turn
 from ringsum.torch.errors import Unsupported
 
 _SETTINGS = (
@@ -22,6 +22,22 @@ _SETTINGS = (
     "prefetch_factor",
     "persistent_workers",
 )
+
+
+@dataclass
+class Turn:
+    """One worker's part in one step."""
+
+    own: Sequence[Any]
+    """Its batches: their indices, or a stream's batches themselves. There may be too few."""
+    samples: Sequence[list[Any]]
+    """What `loader.samples` says of each."""
+    spare: Any
+    """A batch for the script to run its loop on, if this worker has none."""
+    fullness: float = 1.0
+    """Their samples, over those of as many full batches."""
+    note: bytes = b""
+    """What the other workers must hear of it."""
 
 
 def loading_settings(loader: Any) -> dict[str, Any]:

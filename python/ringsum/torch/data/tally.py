@@ -6,12 +6,15 @@ from typing import Any
 from torch import Tensor, nn
 
 from ringsum.core.step import Step
+from ringsum.torch.data.dealing import Dealer
 from ringsum.torch.data.own_batches import OwnBatches
-from ringsum.torch.data.prefetch import Prefetcher
-from ringsum.torch.data.source import Source, Turn
+from ringsum.torch.data.prefetch import Prefetcher, Turn
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.follower import Follower
 from ringsum.torch.parallel import DataParallel
+
+Source = Dealer | OwnBatches
+"""Says which batches come when. Its place is the same on all, and moves only with a step."""
 
 _REPEATED = (
     "the script has made a step on none of this loader's batches, and the last step has counted "

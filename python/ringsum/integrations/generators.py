@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch.utils.data import DataLoader
 
-from ringsum.integrations.proxy import Proxy
+from ringsum.torch.data.proxy import Proxy
 
 State = dict[str, str | int]
 """By name: a generator's state as text, or a count."""

@@ -10,9 +10,9 @@ from ringsum.integrations import lightning_signals
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.lightning_place import Place
-from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import Strategy, pl
 from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
+from ringsum.torch.data.proxy import Proxy
 
 
 class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):

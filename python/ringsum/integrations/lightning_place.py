@@ -13,10 +13,10 @@ from ringsum.integrations.generators import only_globals
 from ringsum.integrations.lightning_loaders import Followed
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Passes, Reading, refuse_another_size
-from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import fabric, pl
 from ringsum.integrations.telling import Teller
 from ringsum.torch.data.other_orders import OtherOrders
+from ringsum.torch.data.proxy import Proxy
 from ringsum.torch.data.samplers import is_stream, seeded_part
 from ringsum.torch.errors import Unsupported
 

@@ -27,8 +27,8 @@ from ringsum.integrations.generators import (
     parts_of,
 )
 from ringsum.integrations.marks import Mark, digest
-from ringsum.integrations.proxy import Proxy
 from ringsum.torch.data.other_orders import OtherOrders
+from ringsum.torch.data.proxy import Proxy
 from ringsum.torch.data.samplers import is_stream
 
 logger = logging.getLogger("ringsum")

@@ -13,9 +13,9 @@ from ringsum.integrations.batches import old_place
 from ringsum.integrations.epochs import passes_of
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass
-from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.telling import Teller
 from ringsum.torch.data.other_orders import OtherOrders
+from ringsum.torch.data.proxy import Proxy
 
 
 class _Followed:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Any
 
 from torch import nn
@@ -13,8 +14,8 @@ from ringsum.torch.data.old_states import check_extra_steps, upgraded
 from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 from ringsum.torch.data.own_batches import OwnBatches
 from ringsum.torch.data.prefetch import Prefetcher
+from ringsum.torch.data.proxy import Proxy
 from ringsum.torch.data.samplers import (
-    SamplerView,
     is_stream,
     mark_epoch_unset,
     order_of,
@@ -117,8 +118,8 @@ class Loader:
         self.accumulation, self.flush_epochs = accumulation, flush_epochs
         self.dataset: Any = getattr(loader, "dataset", loader)
         self.batch_size: int | None = getattr(loader, "batch_size", None)
-        self.sampler: Any = getattr(loader, "sampler", None)
-        self.batch_sampler: Any = getattr(loader, "batch_sampler", None)
+        self.sampler = self._with_our_state(getattr(loader, "sampler", None))
+        self.batch_sampler = self._with_our_state(getattr(loader, "batch_sampler", None))
         self.samples: list[Any] = []
         self._model, self._transform, self._seeded = wrapper, transform, seeded_part(loader)
         self._loader: Any = loader
@@ -148,10 +149,6 @@ class Loader:
         self._skipped_order: int | None = None
         self._empty_pass: RemovableHandle | None = None
         """A guard on the weights, from an empty pass in `model.steps()` until the next pass."""
-        if hasattr(self.sampler, "load_state_dict"):
-            self.sampler = SamplerView(self.sampler, self._sampler_state, self.load_state_dict)
-        if hasattr(batches := self.batch_sampler, "load_state_dict"):
-            self.batch_sampler = SamplerView(batches, self._sampler_state, self.load_state_dict)
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a resume starts where its checkpoint was.
@@ -407,6 +404,13 @@ class Loader:
         self._is_left = False
         self._prefetcher.close()
         self._tally.forget_turn()
+
+    def _with_our_state(self, sampler: Any) -> Any:
+        """Its own state is one rank's, and is ahead by the batches that have been prefetched."""
+        if not hasattr(sampler, "load_state_dict"):
+            return sampler
+        ours = {"state_dict": self._sampler_state, "load_state_dict": self.load_state_dict}
+        return Proxy(sampler, lambda: chain(sampler), **ours)
 
     def _sampler_state(self) -> dict[str, Any]:
         """If it is of an epoch's end, a loop for the same `set_epoch` is empty, as with lhotse."""

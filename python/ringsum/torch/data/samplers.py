@@ -1,37 +1,11 @@
 """What a `Loader` asks of a script's sampler or stream: its epoch, and its state."""
 
-from collections.abc import Callable, Iterator
 from typing import Any
 
 from torch.utils import data
 
 _EPOCH_ATTRIBUTES = "epoch", "_epoch"
 _UNSET = (1 << 31) - 1
-
-
-class SamplerView:
-    """The script's sampler, with the `Loader`'s state in place of its own.
-
-    Its own is one rank's, and is ahead by the batches that have been prefetched.
-    """
-
-    def __init__(self, sampler: Any, save: Callable[[], Any], load: Callable[[Any], None]) -> None:
-        vars(self).update(_sampler=sampler, state_dict=save, load_state_dict=load)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self.__getattribute__("_sampler"), name)
-
-    def __setattr__(self, name: str, value: object) -> None:
-        setattr(self._sampler, name, value)
-
-    def __iter__(self) -> Iterator[Any]:
-        yield from self._sampler
-
-    def __len__(self) -> int:
-        return len(self._sampler)
-
-    def __bool__(self) -> bool:
-        return bool(self._sampler)
 
 
 def is_stream(loader: Any) -> bool:

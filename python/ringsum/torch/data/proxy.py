@@ -1,4 +1,4 @@
-"""Stands in for a script's loader or sampler, which differs only in how it is iterated."""
+"""Stands in for a script's loader or sampler, with another `iter` and some names of its own."""
 
 from collections.abc import Callable, Iterator
 from typing import Any

@@ -27,7 +27,6 @@ from ringsum.job.manifest import Manifest
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
-from ringsum.job.owed import Owed
 from ringsum.job.recipe import Recipe
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import SORTED_KEYS, State
@@ -71,7 +70,8 @@ class Machine:
         self._manifest = Manifest(recipe.catalogue.data, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
-        self._owed = Owed()
+        self._owed: dict[str, Any] = {}
+        """Empty but in a save or a load. The ring holds the sum, and gives it to a joiner."""
         own = {
             "course": course,
             "ledger": self.ledger,
@@ -280,7 +280,8 @@ class Machine:
             self.tasks.schedule_start()
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
-        saved = self._codec | self._owed.take_loaded()
+        saved = self._codec | self._owed
+        self._owed.clear()
         if saved.get("owed") and not self.recipe.two_rounds:
             saved["owed"] = as_one_round(saved["owed"])
         fits = saved.get("order") == _ORDER_OF_TENSORS and _loads(ring, saved)
@@ -330,9 +331,14 @@ class Machine:
                 f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
                 "load it. Prune or reparametrize it before you make the Job"
             )
-        with self._owed.saving(ring_state) as rest:
-            self._codec.update(rest, order=_ORDER_OF_TENSORS)
+        self._codec.update(ring_state, order=_ORDER_OF_TENSORS)
+        if "owed" in ring_state:  # The rest is not exact without the sum.
+            self._owed.update(owed=self._codec.pop("owed"), exact=ring_state["exact"])
+            self._codec["exact"] = False
+        try:
             yield {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+        finally:
+            self._owed.clear()
 
     @contextmanager
     def saving_aside(self, ring_state: Mapping[str, Any]) -> Iterator[dict[str, Any]]:

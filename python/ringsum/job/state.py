@@ -15,7 +15,6 @@ from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.containers import Origins, tie_homes, ties_in
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.owed import OWED
 from ringsum.job.sharing import Sharing
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import (
@@ -33,7 +32,7 @@ from ringsum.torch.trees import Keys, path_of
 
 SORTED_KEYS = "sorted-keys"
 """The name by which a launch accepts that 0.2.0 has lost the order of an object's keys."""
-_ORIGINS, _TIES = "(origins)", "(ties)"
+OWED, _ORIGINS, _TIES = "(owed)", "(origins)", "(ties)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 

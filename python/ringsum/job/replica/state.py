@@ -13,8 +13,7 @@ from ringsum import checkpoints
 from ringsum.checkpoints.blocks import Block, whole
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError
-from ringsum.job.owed import OWED
-from ringsum.job.state import State
+from ringsum.job.state import OWED, State
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.shards import block_of, blocks_of, is_dtensor
 from ringsum.torch import private

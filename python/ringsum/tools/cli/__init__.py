@@ -26,6 +26,7 @@ from ringsum.tools.cli import (
     run,
     status,
 )
+from ringsum.tools.cli.options import with_groups
 
 # Options after the first word of a worker's command belong to that command.
 _TAKES_A_COMMAND = {"allow_interspersed_args": False}
@@ -36,29 +37,16 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-app.command(context_settings=_TAKES_A_COMMAND)(run.run)
-app.command(context_settings=_TAKES_A_COMMAND | {"ignore_unknown_options": True})(drill.drill)
-app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
-app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
-app.command()(coordinator.coordinator)
-app.command()(coordinator.init)
-app.command()(status.status)
-app.command()(inspecting.stacks)
-app.command()(inspecting.trace)
-app.command()(hosts.hosts)
-app.command()(hosts.drain)
-app.command()(hosts.resize)
-app.command()(report.report)
-app.command()(orders.save)
-app.command()(orders.pause)
-app.command()(checkpoints.checkpoints)
-app.command()(checkpoints.rollback)
-app.command()(checkpoints.fork)
-app.command()(checkpoints.export)
-app.command()(doctor.doctor)
-app.command()(bench.bench)
-app.command()(plan.plan)
-app.command()(check.check)
+_SETTINGS = dict.fromkeys(["run", "lab", "compare"], _TAKES_A_COMMAND)
+_SETTINGS["drill"] = _TAKES_A_COMMAND | {"ignore_unknown_options": True}
+for _command in (
+    *(run.run, drill.drill, lab.lab, compare.compare, coordinator.coordinator, coordinator.init),
+    *(status.status, inspecting.stacks, inspecting.trace, report.report),
+    *(hosts.hosts, hosts.drain, hosts.resize, orders.save, orders.pause),
+    *(checkpoints.checkpoints, checkpoints.rollback, checkpoints.fork, checkpoints.export),
+    *(doctor.doctor, bench.bench, plan.plan, check.check),
+):
+    app.command(context_settings=_SETTINGS.get(_command.__name__))(with_groups(_command))
 
 
 def _print_version(wanted: bool) -> None:

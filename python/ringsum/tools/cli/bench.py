@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 _DEFAULT_VALUES = 16e6
 
 
-@options.with_groups
 def bench(
     job: BenchJob,
     lab: Topology,

@@ -10,6 +10,7 @@ from rich.text import Text
 
 from ringsum.launch.variables import PER_HOST
 from ringsum.tools.cli import options
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.doctor import Grade
 
 _STYLES = {
@@ -21,8 +22,7 @@ _STYLES = {
 
 
 def doctor(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
+    target: Target,
     workers: Annotated[
         int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
     ] = 1,
@@ -47,9 +47,9 @@ def doctor(
     """
     from ringsum.tools.doctor import machine, network, rehearsal, residuals
 
-    if rehearse and coordinator is None:
+    if rehearse and target.coordinator is None:
         raise typer.BadParameter("a rehearsal needs one", param_hint="--coordinator")
-    observer = None if coordinator is None else options.observer(coordinator, job)
+    observer = None if target.coordinator is None else target.observer(looks_here=False)
     count = None if values is None else int(values)
     local = os.environ.get("LOCAL_WORLD_SIZE", "")
     per_host = max(1, int(local) // (processes or 1)) if local.isdigit() else 1

@@ -10,11 +10,11 @@ import typer
 
 from ringsum.core.errors import Error
 from ringsum.core.names import some_of
-from ringsum.launch.board import Board, default_job
+from ringsum.launch.board import Board
 from ringsum.launch.reasons import Health
 from ringsum.launch.roster import ENDED, RUNNING, Report, Roster, host_of
-from ringsum.tools.cli import local_jobs, options
-from ringsum.tools.cli.status import find
+from ringsum.tools.cli import options
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.watch import Observer
 
 _LOOK_EVERY_SECONDS = 0.5
@@ -35,8 +35,7 @@ Result = Annotated[
 
 
 def hosts(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
+    target: Target,
     result: Result = False,
     gone: Annotated[
         str,
@@ -50,9 +49,9 @@ def hosts(
 
     Once the job has ended, the exit code is the job's.
     """
-    board = find_board(coordinator, job)
+    board = target.board()
     if gone:
-        return _say_gone(board, find(coordinator, job), options.host_names(gone, "--gone"))
+        return _say_gone(board, target.observer(), options.host_names(gone, "--gone"))
     silent, reports = _call_the_roll(board, roster := _roster(board)), board.reports(roster)
     typer.echo(f"job {board.job}: {roster.phase}, in generation {max(0, roster.generation)}")
     for at, seat in enumerate(roster.seats):
@@ -106,16 +105,15 @@ def _draining(roster: Roster, agents: list[str], *, now: bool) -> Roster:
 
 
 def resize(
+    target: Target,
     hosts: Annotated[int, typer.Argument(min=1, help="How many hosts are to train.")],
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
 ) -> None:
     """Change how many hosts train, for the rest of this launch.
 
     Spares join, and so do hosts that come later. Or the last hosts leave, and become spares. In
     lockstep all workers get SIGTERM, and start again. `ringsum hosts` shows how far it has come.
     """
-    board = find_board(coordinator, job)
+    board = target.board()
     while True:
         roster = replace(_running(board), resized_to=hosts)
         roster.tell(f"`ringsum resize` has asked for {hosts} hosts")
@@ -124,9 +122,8 @@ def resize(
 
 
 def drain(
+    target: Target,
     host: Annotated[str, typer.Argument(help="As `ringsum hosts` names it, or a worker of it.")],
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
     now: Annotated[
         bool, typer.Option("--now", help="Kill its workers, as if they hang. Their residuals go.")
     ] = False,
@@ -136,7 +133,7 @@ def drain(
     Its workers get SIGTERM, and a spare takes its place. In lockstep all workers get SIGTERM, and
     the job starts again without that host. If too few hosts would be left, the job pauses.
     """
-    board, agents = find_board(coordinator, job), list[str]()
+    board, agents = target.board(), list[str]()
     while not agents:
         roster = _running(board)
         for at, seat in enumerate(roster.seats) if host not in map(host_of, roster.present) else ():
@@ -172,12 +169,6 @@ def _call_the_roll(board: Board, roster: Roster) -> set[str]:
             time.sleep(_LOOK_EVERY_SECONDS)
         return silent()
     return set()
-
-
-def find_board(coordinator: str | None, job: str | None) -> Board:
-    if env := local_jobs.find(coordinator, job, of_workers=False):
-        return Board(*(env[key] for key in local_jobs.VARIABLES))
-    return Board(coordinator or "", job or default_job())
 
 
 def _running(board: Board) -> Roster:

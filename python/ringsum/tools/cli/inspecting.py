@@ -10,18 +10,16 @@ import typer
 from ringsum.core.errors import Error
 from ringsum.core.names import by_number, some_of
 from ringsum.core.timeline import Event, for_perfetto
-from ringsum.tools.cli import options
-from ringsum.tools.cli.status import find
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.watch import Observer, Status
 
 
 def stacks(
+    target: Target,
     workers: Annotated[list[str] | None, typer.Argument(help="Show all threads of these.")] = None,
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
 ) -> None:
     """Print where each worker's script is. Those at the same place are named together."""
-    _look(observer := find(coordinator, job), workers or [])
+    _look(observer := target.observer(), workers or [])
     answers, groups = observer.stacks(workers or []), defaultdict[str, list[str]](list)
     for name in sorted(workers or answers, key=by_number):
         answer = answers.get(name, {"Err": "its process has ended"})
@@ -33,6 +31,7 @@ def stacks(
 
 
 def trace(
+    target: Target,
     workers: Annotated[
         list[str] | None,
         typer.Argument(help="Show each chunk of these. By default, of the last to hand in."),
@@ -40,11 +39,9 @@ def trace(
     steps: Annotated[int, typer.Option(min=1, help="How many to record.")] = 3,
     output: Annotated[Path, typer.Option("--output", "-o", dir_okay=False)] = Path("trace.json"),
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for the steps.")] = 120,
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
 ) -> None:
     """Record every worker's next steps, as a timeline that https://ui.perfetto.dev opens."""
-    seen = _look(observer := find(coordinator, job), workers or [])
+    seen = _look(observer := target.observer(), workers or [])
     last = [sample.last_in for sample in seen.metrics.recent[-1:]] if seen.metrics else []
     answers, events = observer.trace(steps, workers or last, timeout), list[dict[str, object]]()
     for process, name in enumerate(sorted(answers, key=by_number), 1):

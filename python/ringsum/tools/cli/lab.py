@@ -17,7 +17,6 @@ def _fault(words: str, **more: Any) -> Any:
     return typer.Option(help=words, rich_help_panel=_FAULTS, **more)
 
 
-@options.with_groups
 def lab(
     workers: options.Workers,
     topology: Topology,

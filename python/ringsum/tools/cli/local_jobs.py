@@ -1,4 +1,4 @@
-"""Lets `ringsum status` find a job that `ringsum run` has started on this machine.
+"""Finds the job that a command means. One of `ringsum run` on this machine needs no options.
 
 The launcher leaves the job's address and secret in its scratch folder, which only its user can read
 and which goes when it does.
@@ -8,15 +8,41 @@ import json
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 import typer
 
+from ringsum.core.fields import option
+from ringsum.core.launchers import job_name
 from ringsum.core.reporting import JOB
 from ringsum.launch import scratch
+from ringsum.launch.board import Board, default_job
+from ringsum.tools.watch import Observer
 
 _FILE = "job.json"
 VARIABLES = ("RINGSUM_COORDINATOR", "RINGSUM_JOB", "RINGSUM_SECRET")
+
+
+@dataclass
+class Target:
+    coordinator: str | None = option(
+        None, "ringsum://host:port, or etcd://a:2379,...", envvar=VARIABLES[0], metavar="URL"
+    )
+    job: str | None = option(None, "As its workers have it.", envvar=VARIABLES[1])
+
+    def observer(self, *, looks_here: bool = True) -> Observer:
+        if looks_here and (env := find(self.coordinator, self.job)):
+            return Observer(*map(env.__getitem__, VARIABLES))
+        try:
+            return Observer(self.coordinator or "", self.job or job_name())
+        except ValueError as error:
+            raise typer.BadParameter(str(error), param_hint="--coordinator") from None
+
+    def board(self) -> Board:
+        if env := find(self.coordinator, self.job, of_workers=False):
+            return Board(*map(env.__getitem__, VARIABLES))
+        return Board(self.coordinator or "", self.job or default_job())
 
 
 def publish(folder: Path, env: Mapping[str, str]) -> None:

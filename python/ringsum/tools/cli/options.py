@@ -10,10 +10,8 @@ from typing import Annotated, Any
 
 import typer
 
-from ringsum.core.launchers import job_name
 from ringsum.core.names import expand
 from ringsum.lab import StoreKind, parse_rate
-from ringsum.tools.watch import Observer
 
 
 def with_groups(command: Callable[..., None]) -> Callable[..., None]:
@@ -47,22 +45,6 @@ def rate(words: str) -> Any:
     return typer.Option(parser=parse, metavar="RATE", help=words)
 
 
-def observer(coordinator: str, job: str | None, secret: str | None = None) -> Observer:
-    try:
-        return Observer(coordinator, job or job_name(), secret)
-    except ValueError as error:
-        raise typer.BadParameter(str(error), param_hint="--coordinator") from None
-
-
-Coordinator = Annotated[
-    str | None,
-    typer.Option(
-        envvar="RINGSUM_COORDINATOR",
-        metavar="URL",
-        help="ringsum://host:port, or etcd://a:2379,...",
-    ),
-]
-JobName = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
 Rate = Annotated[float | None, rate("Of each worker's link, each way, such as 10gbit.")]
 Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
 Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]

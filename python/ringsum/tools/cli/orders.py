@@ -11,9 +11,7 @@ from ringsum.core.errors import Error
 from ringsum.launch.board import Board
 from ringsum.launch.reasons import Cause
 from ringsum.launch.roster import RUNNING
-from ringsum.tools.cli import options
-from ringsum.tools.cli.hosts import find_board
-from ringsum.tools.cli.status import find
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.watch import Observer, State
 
 _SECONDS_FOR_A_RESTART = 30.0
@@ -27,28 +25,20 @@ class _Unanswered(Error):
     """The job has gone without a word."""
 
 
-def save(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
-    timeout: _Timeout = _TIMEOUT,
-) -> None:
+def save(target: Target, timeout: _Timeout = _TIMEOUT) -> None:
     """Have a running Job save a checkpoint, and return once that is confirmed.
 
     The job is found as by `ringsum status`, and the secret comes from RINGSUM_SECRET.
     """
-    _order("save", find(coordinator, job), timeout)
+    _order("save", target.observer(), timeout)
 
 
-def pause(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
-    timeout: _Timeout = _TIMEOUT,
-) -> None:
+def pause(target: Target, timeout: _Timeout = _TIMEOUT) -> None:
     """Have a running Job save a checkpoint and end. The command that started it resumes it.
 
     It returns once the checkpoint is confirmed. The job is found as by `ringsum status`.
     """
-    observer, board = find(coordinator, job), find_board(coordinator, job)
+    observer, board = target.observer(), target.board()
     try:
         _order("pause", observer, timeout)
     except _Unanswered:

@@ -15,7 +15,6 @@ _CORES_PER_PROCESS = 4
 _WORTHWHILE_GAIN = 0.03
 
 
-@options.with_groups
 def plan(
     fleet: FleetSpec,
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],

@@ -11,15 +11,14 @@ import typer
 from rich.console import Console
 from rich.live import Live
 
-from ringsum.tools.cli import local_jobs, options
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.watch import Observer, State
 from ringsum.tools.watch.monitor import LOOK_EVERY_SECONDS, Monitor
 from ringsum.tools.watch.terminal import draw
 
 
 def status(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
+    target: Target,
     # --watch gains a running view, and --serve one for a browser or Prometheus. Neither gain was
     # measured. Off since both keep running, and --serve opens a port. Turn them on to follow a long
     # job. See journal/watching-a-job.md.
@@ -38,7 +37,7 @@ def status(
     A job of `ringsum run` on this machine is found without any options.
     The exit code is 1 unless the job has a ring that can go on.
     """
-    observer = find(coordinator, job)
+    observer = target.observer()
     if serve:
         _serve(observer, listen)
     if watch and not as_json:
@@ -55,12 +54,6 @@ def status(
         if not watch:
             raise typer.Exit(int(seen.metrics is None or seen.state is State.BLOCKED))
         time.sleep(LOOK_EVERY_SECONDS)
-
-
-def find(coordinator: str | None, job: str | None) -> Observer:
-    if local := local_jobs.find(coordinator, job):
-        return options.observer(*(local[key] for key in local_jobs.VARIABLES))
-    return options.observer(coordinator or "", job)
 
 
 def _serve(observer: Observer, listen: str) -> NoReturn:

@@ -19,6 +19,7 @@ from ringsum.launch.reasons import After
 from ringsum.launch.roster import Terms, host_of
 from ringsum.launch.variables import Layout
 from ringsum.tools.cli import hosts as commands
+from ringsum.tools.cli.local_jobs import Target
 
 GRACE = 1800
 
@@ -184,7 +185,7 @@ class StagedFleet:
         lines = []
         with mock.patch.object(typer, "echo", lines.append):
             try:
-                function(*arguments, **options)
+                function(Target(), *arguments, **options)
             except typer.Exit as end:
                 return end.exit_code, lines
             except Error as error:
@@ -229,7 +230,7 @@ def staged(fleet, monkeypatch, worker=Worker, seed=0):
     monkeypatch.setattr(delegate.Delegate, "_serve", lambda _: None)
     monkeypatch.setattr(delegate.Delegate, "_lost", lambda *_: set())
     monkeypatch.setattr(delegate.Delegate, "_stepping", lambda _: {w.name for w in fleet.stepping})
-    monkeypatch.setattr(commands, "find_board", lambda *_: fleet.board())
+    monkeypatch.setattr(Target, "board", lambda *_: fleet.board())
     for module in agent, crew, delegate, rules, commands:
         monkeypatch.setattr(module, "time", clock)
     for module in agent, crew:

@@ -7,6 +7,7 @@ import pytest
 from ringsum.core.launchers import is_restart
 from ringsum.launch.reasons import After
 from ringsum.tools.cli import orders
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.watch import State
 from staged_fleet import Worker, fleet  # noqa: F401
 
@@ -182,8 +183,7 @@ def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
 
     fleet.start("ab")
     observer = SimpleNamespace(job="job", look=look, native=SimpleNamespace(order=order))
-    monkeypatch.setattr(orders, "find", lambda *_: observer)
-    monkeypatch.setattr(orders, "find_board", lambda *_: fleet.board())
+    monkeypatch.setattr(Target, "observer", lambda *_: observer)
     assert fleet.command(orders.pause)[0] == (not has_saved)
 
 

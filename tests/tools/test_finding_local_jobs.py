@@ -4,7 +4,7 @@ import ringsum
 from open_bugs import given
 from ringsum.core import reporting
 from ringsum.launch import scratch
-from ringsum.tools.cli import local_jobs, status
+from ringsum.tools.cli import local_jobs
 
 
 def test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret(tmp_path, monkeypatch):
@@ -13,8 +13,11 @@ def test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret(tmp
     with ringsum.Coordinator(secret=(secret := "the launcher's own secret")) as store:
         launcher = zip(local_jobs.VARIABLES, (store.url, "default", secret), strict=True)
         local_jobs.publish(tmp_path, dict(launcher))
-        given(status.find(store.url, "default").secret == secret, "the launcher's name finds it")
-        found = status.find(store.url, "tune")
+        given(
+            local_jobs.Target(store.url, "default").observer().secret == secret,
+            "the launcher's name finds it",
+        )
+        found = local_jobs.Target(store.url, "tune").observer()
         assert (found.job, found.secret) == ("tune", secret)
 
 

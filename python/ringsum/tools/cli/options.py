@@ -17,7 +17,7 @@ from ringsum.lab import StoreKind, parse_rate
 def with_groups(command: Callable[..., None]) -> Callable[..., None]:
     """A parameter that is a dataclass stands for its `option` fields, and gets one of those."""
     own = inspect.signature(command).parameters.values()
-    groups = {each.name: each.annotation for each in own if is_dataclass(each.annotation)}
+    groups: dict[str, Any] = {it.name: it.annotation for it in own if is_dataclass(it.annotation)}
     members = {name: [it for it in fields(kind) if it.metadata] for name, kind in groups.items()}
 
     @wraps(command)

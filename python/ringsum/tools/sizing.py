@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 # All in gradients. In a flush, one step's messages are as large as the gradient itself.
 # The residual has two versions, each in float32 with a second account of one byte a value.
-_RESIDUAL = 2.5
+RESIDUAL = 2.5
 _SUMS = _LOCAL_SUM = _OWED_SUM = _HISTORY = 1
 _WIDEST_MESSAGES = 1.3
 _SKIPPED_STEPS = 2
@@ -52,7 +52,7 @@ def memory(
     state = ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state
     may_skip = workers >= _FEWEST_WORKERS_THAT_SKIP
     parts = {
-        "residual": _RESIDUAL * gradient,
+        "residual": RESIDUAL * gradient,
         "sums": _SUMS * gradient,
         "local sum": is_replica * _LOCAL_SUM * gradient,
         "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
@@ -61,6 +61,6 @@ def memory(
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
     }
-    shared = (_RESIDUAL + _SUMS + is_replica * _LOCAL_SUM) * gradient
+    shared = (RESIDUAL + _SUMS + is_replica * _LOCAL_SUM) * gradient
     usual = shared + (0.1 + bits / 32) * gradient
     return Memory(int(usual), int(shared), {use: int(size) for use, size in parts.items() if size})

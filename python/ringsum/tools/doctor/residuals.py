@@ -15,11 +15,8 @@ from urllib.parse import unquote
 from rich.filesize import decimal
 
 from ringsum.tools.doctor.check import Check, Grade
+from ringsum.tools.sizing import RESIDUAL
 
-# One as committed, and one as staged.
-_VERSIONS = 2
-_BYTES_PER_VALUE = 6
-"""The residual in float32, and the second account in bfloat16."""
 # What follows the job's name, whose own dots are escaped, in the name of a worker's file.
 _FILES = ".*.residual.*"
 
@@ -27,7 +24,7 @@ _FILES = ".*.residual.*"
 def room(values: int | None) -> Check:
     folder = _folder()
     existing = next(path for path in [folder, *folder.parents] if os.path.lexists(path))
-    needed = _VERSIONS * _BYTES_PER_VALUE * (values or 0)
+    needed = int(RESIDUAL * 4 * (values or 0))
     if flaw := _flaw(existing):
         found = flaw
     elif needed > (free := shutil.disk_usage(existing).free):

@@ -70,10 +70,9 @@ job.run(lambda x: model(x).square().mean(), Batches(torch.ones(64, 2), 2), steps
     assert "the last step" in drill(project, "--steps=20", "-n1", *TRAIN, script=script)
 
 
-def test_a_script_with_its_own_loop_or_a_former_option_is_told_its_upgrade_step(project):
+def test_a_script_with_its_own_loop_is_told_its_upgrade_step(project):
     script = "import ringsum\nringsum.join({'weight': (8,)})\nwhile True: pass"
     assert "uses ringsum.torch.Job" in drill(project, *TRAIN, script=script)
-    assert "no option --link. It runs" in drill(project, "--link", "exp", "--", *TRAIN)
 
 
 def test_no_program_can_change_a_file_in_the_project_a_cache_shared_memory_or_elsewhere(project):

@@ -37,8 +37,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-_SETTINGS = dict.fromkeys(["run", "lab", "compare"], _TAKES_A_COMMAND)
-_SETTINGS["drill"] = _TAKES_A_COMMAND | {"ignore_unknown_options": True}
+_SETTINGS = dict.fromkeys(["run", "drill", "lab", "compare"], _TAKES_A_COMMAND)
 for _command in (
     *(run.run, drill.drill, lab.lab, compare.compare, coordinator.coordinator, coordinator.init),
     *(status.status, inspecting.stacks, inspecting.trace, report.report),

@@ -8,7 +8,6 @@ from typing import Annotated
 
 import typer
 
-from ringsum.core.errors import Error
 from ringsum.tools.cli import options
 
 _UNDECLARED = (
@@ -48,11 +47,6 @@ def drill(
     """
     from ringsum.tools.drill import Trial, sandbox
 
-    if command[0].startswith("-"):
-        raise Error(
-            f"drill has no option {command[0]}. It runs a script that uses Job, in the current "
-            "folder, and resumes it by itself; see --help"
-        )
     scratch = Path(tempfile.mkdtemp(prefix="drill-")).resolve()
     guard = [] if unconfined else sandbox(scratch, writable or ())
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", str(workers)]

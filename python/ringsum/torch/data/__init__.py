@@ -1,7 +1,8 @@
 """`Loader`, for a script's own loop. docs/data.md is the guide.
 
 loader       what the script calls
-source       which batches come when: `dealing` for an indexed dataset, or else `own_batches`
+dealing      which batches come when, for an indexed dataset
+own_batches  the same for any other
 partition    how an epoch is cut into steps, and a step into each worker's batches
 prefetch     loads them
 tally        matches them with the script's steps

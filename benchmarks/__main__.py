@@ -15,7 +15,7 @@ def main(
     names: Annotated[list[str] | None, typer.Argument(help="Rows. By default, all.")] = None,
     list_rows: Annotated[bool, typer.Option("--list", help="Only name the rows.")] = False,
     repeats: Annotated[int, typer.Option(min=1, help="Runs of each case.")] = 3,
-    peers: Annotated[bool, typer.Option(help="Run Gloo, Open MPI and bare TCP too.")] = True,
+    peers: Annotated[bool, typer.Option(help="Run Gloo and bare TCP too.")] = True,
     baseline: Annotated[
         Path | None, typer.Option(help="A checkout after `make build`, to take turns with.")
     ] = None,

@@ -68,6 +68,6 @@ def _describe_machine() -> dict[str, Any]:
         "commit": subprocess.run(git, capture_output=True, text=True).stdout.strip(),
         "cores": len(os.sched_getaffinity(0)),
         "kernel": platform.release(),
-        # Gloo and Open MPI use this. ringsum and the bare TCP ring choose their own.
+        # Gloo uses this. ringsum and the bare TCP ring choose their own.
         "congestion_control": Path("/proc/sys/net/ipv4/tcp_congestion_control").read_text().strip(),
     }

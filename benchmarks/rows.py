@@ -84,7 +84,7 @@ ROWS = {
     ),
     "wire-16": Row(
         "16 workers, 1 Gbit/s, 120e6 values, blocking",
-        with_peers(AT_16, "tcp", "gloo", "gloo-fp16", "mpi"),
+        with_peers(AT_16, "tcp", "gloo", "gloo-fp16"),
         [
             Target("over the floor", figure("ringsum", "floor_multiple"), at_most=1.25),
             Target("faster than Gloo", time_ratio("gloo", "ringsum"), at_least=13),
@@ -137,7 +137,7 @@ ROWS = {
     "torch-64": torch_row("64 workers, 100 Mbit/s", "-n 64 --rate 100mbit --values 12e6", 1.05),
     "full-size": Row(
         "4 workers, 10 Gbit/s, 1.2e9 values",
-        with_peers(FULL_SIZE, "tcp", "gloo", "gloo-fp16", "mpi"),
+        with_peers(FULL_SIZE, "tcp", "gloo", "gloo-fp16"),
         [
             Target("faster than Gloo", time_ratio("gloo", "ringsum"), at_least=10),
             Target("core-seconds a step", figure("ringsum", "cpu_seconds"), at_most=3),
@@ -148,9 +148,7 @@ ROWS = {
     ),
     "small-step": Row(
         "16 workers, 1 Gbit/s, 1,024 values",
-        with_peers(
-            "-n 16 --rate 1gbit --values 1024 --mix one --steps 200", "gloo", "mpi", pace=""
-        ),
+        with_peers("-n 16 --rate 1gbit --values 1024 --mix one --steps 200", "gloo", pace=""),
         [Target("faster than Gloo", time_ratio("gloo", "ringsum"), at_least=3)],
     ),
     "many-tensors": Row(

@@ -86,7 +86,7 @@ def test_a_fleet_is_checked_whole_and_no_link_carries_samples_in_every_step():
 @needs_root
 @pytest.mark.parametrize(
     ("backend", "bits_a_value"),
-    [("ringsum", 2), ("tcp", 2), ("gloo-fp16", 16), ("gloo", 32), ("mpi", 32)],
+    [("ringsum", 2), ("tcp", 2), ("gloo-fp16", 16), ("gloo", 32)],
 )
 def test_no_backend_finds_a_way_round_the_shaped_links(backend, bits_a_value):
     (result,) = bench("-n3", "--rack-size=2", "--rate=100mbit", f"--backend={backend}")

@@ -131,25 +131,6 @@ class Gloo(Summer):
         self._distributed.destroy_process_group()
 
 
-class Mpi(Summer):
-    def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
-        super().__init__(job, rank, gradients, port)
-        from mpi4py import MPI
-
-        self._mpi = MPI
-
-    def join(self, meeting: Meeting) -> None:
-        if self._mpi.COMM_WORLD.size != self.job.workers:
-            raise RuntimeError("--backend mpi needs its workers to be started by mpirun")
-
-    def step(self) -> Tensors:
-        self._mpi.COMM_WORLD.Allreduce(self._mpi.IN_PLACE, self.gradients.flat)
-        return self.gradients.tensors
-
-    def close(self) -> None:
-        self._mpi.Finalize()
-
-
 class BareTcp(Summer):
     """Sends a step's bytes to the next worker and sums nothing: the best that the links allow."""
 
@@ -203,7 +184,6 @@ SUMMERS: dict[Backend, type[Summer]] = {
     Backend.RINGSUM: Ringsum,
     Backend.GLOO: Gloo,
     Backend.GLOO_FP16: Gloo,
-    Backend.MPI: Mpi,
     Backend.TCP: BareTcp,
 }
 

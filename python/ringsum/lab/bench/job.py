@@ -18,7 +18,6 @@ class Backend(str, Enum):
     TORCH_ALONE = "torch-alone"
     GLOO = "gloo"
     GLOO_FP16 = "gloo-fp16"
-    MPI = "mpi"
     TCP = "tcp"
 
     @property

@@ -5,8 +5,7 @@ from collections.abc import Callable
 from ringsum.lab import Fleet, StoreKind, Topology
 from ringsum.lab.bench import worker
 from ringsum.lab.bench.conductor import Record, conduct
-from ringsum.lab.bench.job import Backend, BenchJob
-from ringsum.lab.bench.mpirun import mpirun
+from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.section import Section
 from ringsum.lab.network import Network
 from ringsum.lab.site import print_prefixed
@@ -29,12 +28,9 @@ def run_locally(
             rewire(fleet.network)
         if job.backend.is_ringsum:
             fleet.store.start()
-        command, processes = worker.command(fleet.directory), [*fleet.workers.values()]
-        for process in processes:
-            process.command = command
-        if job.backend is Backend.MPI:
-            processes = [mpirun(fleet, command, relay)]
-        workers = Section(fleet.directory, processes, job.workers)
+        for process in fleet.workers.values():
+            process.command = worker.command(fleet.directory)
+        workers = Section(fleet.directory, [*fleet.workers.values()])
         record = conduct(job, workers.ask)
         workers.finish()
         return record

@@ -40,7 +40,7 @@ class RemoteFleet:
         with closing(Site(None)) as site:
             folder, name = site.supervisor.directory, self._all.name
             env = {"RINGSUM_NAME": name, "RINGSUM_RANK": str(self._all.rank)}
-            own = Section(folder, [site.process(name, worker.command(folder), env, relay)], 1)
+            own = Section(folder, [site.process(name, worker.command(folder), env, relay)])
             record = conduct(self._all.broadcast_object(job), ask)
             own.finish()
         return record if self._all.is_leader else None

@@ -13,7 +13,6 @@ _ALLOWED_LEAK = {
     Backend.TORCH: 1e-5,
     Backend.JOB: 1e-5,
     Backend.GLOO: 1e-5,
-    Backend.MPI: 1e-5,
     Backend.GLOO_FP16: 5e-2,
 }
 # Each average is rounded once, to as few as 8 bits.

@@ -36,7 +36,8 @@ def merge(one: Message, other: Message) -> Message:
 class Section:
     """They call a Unix socket, which reaches across namespaces. Its folder must be private."""
 
-    def __init__(self, folder: Path, processes: Sequence[Process], count: int) -> None:
+    def __init__(self, folder: Path, processes: Sequence[Process]) -> None:
+        count = len(processes)
         self._processes, self._names, address = processes, dict[Any, str](), str(folder / SOCKET)
         with socket.create_server(address, family=socket.AF_UNIX, backlog=count) as listener:
             for process in processes:

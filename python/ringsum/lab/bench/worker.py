@@ -109,7 +109,7 @@ def _count_sockets() -> int:
 
 
 def main(conductor: str) -> None:
-    rank = int(os.environ.get("RINGSUM_RANK") or os.environ["OMPI_COMM_WORLD_RANK"])
+    rank = int(os.environ["RINGSUM_RANK"])
     name = os.environ.get("RINGSUM_NAME", f"w{rank}")
     try:
         (line := Client(conductor)).send(name)

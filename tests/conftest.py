@@ -17,6 +17,8 @@ LONGEST = (
     "test_the_defaults_train_like_float32",
     "test_of_many_that_create_one_name_one_wins[s3]",
     "test_memory_and_descriptors_stay_flat",
+    "test_at_the_time_limits_warning_a_job_saves_requeues_and_repeats_no_step[job-3]",
+    "test_residuals_stay_bounded_through_hundreds_of_hand_overs",
 )
 
 

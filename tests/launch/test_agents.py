@@ -99,8 +99,8 @@ def test_a_signal_to_all_hosts_keeps_the_save_and_the_same_command_resumes(
 def test_a_crash_loop_ends_every_agent_with_its_code(hosts, lockstep, code, most_runs):
     script = f"""
 import os, time
-from ringsum.core.reporting import report_lockstep
-{"report_lockstep()" * lockstep}
+from ringsum.core.reporting import LOCKSTEP, report
+{"report(LOCKSTEP)" * lockstep}
 print("ran")
 while not os.path.exists("finish"):
     time.sleep(0.1)

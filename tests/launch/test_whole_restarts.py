@@ -9,7 +9,7 @@ from ringsum.lab import Fleet
 SCRIPT = """
 import os, pathlib, sys, time
 from ringsum.core.launchers import is_restart
-from ringsum.core.reporting import report_lockstep
+from ringsum.core.reporting import LOCKSTEP, report
 rank, generation = os.environ["RANK"], int(os.environ["RINGSUM_GENERATION"])
 print(generation, is_restart())
 pathlib.Path(f"{generation}-{rank}").touch()
@@ -26,7 +26,7 @@ def run(folder, failure, restarts):
     return subprocess.run(command, cwd=folder, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("failure", ["report_lockstep(); os.kill(os.getpid(), 9)", "sys.exit(75)"])
+@pytest.mark.parametrize("failure", ["report(LOCKSTEP); os.kill(os.getpid(), 9)", "sys.exit(75)"])
 def test_a_loss_ends_even_stuck_workers_and_starts_all_in_a_new_generation(tmp_path, failure):
     done = run(tmp_path, failure, restarts=2)
     assert done.returncode == 0
@@ -38,7 +38,7 @@ def test_a_loss_ends_even_stuck_workers_and_starts_all_in_a_new_generation(tmp_p
 def test_a_lockstep_job_that_may_not_restart_ends_with_its_culprits_code(
     tmp_path, code, generations
 ):
-    done = run(tmp_path, f"report_lockstep(); sys.exit({code})", restarts=1)
+    done = run(tmp_path, f"report(LOCKSTEP); sys.exit({code})", restarts=1)
     assert (done.returncode, len(done.stdout.splitlines())) == (code, 3 * generations)
     assert f"w1 exited with code {code}; the job is over" in done.stderr
 

@@ -17,7 +17,7 @@ from ringsum.core.coordinator import served_here
 from ringsum.core.errors import JoinError, NameSpent, RingDead, SettingError
 from ringsum.core.options import Options
 from ringsum.core.record import Scribe
-from ringsum.core.reporting import report_formed, report_joining, report_lockstep
+from ringsum.core.reporting import LOCKSTEP, report, report_formed, report_joining
 from ringsum.core.ring import Ring
 from ringsum.core.settings import Settings, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
@@ -75,7 +75,7 @@ def join(
         raise TypeError(f"join() got an unexpected keyword argument {min(unknown)!r}")
     report_joining()
     if options.get("lockstep"):
-        report_lockstep()
+        report(LOCKSTEP)
     if launchers.DRILL_AWAITS_A_JOB in os.environ:
         raise SettingError(
             "`ringsum drill` tries a script that uses ringsum.torch.Job; see docs/job.md. To try "

@@ -12,7 +12,10 @@ WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
 OPENED = "_RINGSUM_OPENED"
 """How many of the script's jobs had begun before this run of it, if `ringsum run` knows."""
-LOCKSTEP, PAUSED, HELD, ASKED, JOB = "lockstep", "paused", "held", "asked", "job"
+LOCKSTEP = "lockstep"  # No worker of this job can be restarted alone.
+ASKED = "asked"  # A pause was requested, and is not the job's answer to signals.
+HELD = "held"  # A pause was ordered, so a signal meanwhile does not undo it.
+PAUSED, JOB = "paused", "job"
 FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
 FAILED, JOINING, CLOSED, PASSED = "failed-", "joining-", "closed-", "passed-"
 
@@ -22,18 +25,18 @@ _open_rings: set[int] = set()
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
     for owner in (os.getpgrp(), os.environ.get(WORKER)):
-        _report(f"{JOINED}{owner}/{os.getpid()}")
+        report(f"{JOINED}{owner}/{os.getpid()}")
     report_stuck(holds=True)
-    _report(f"{JOINING}{os.environ.get(WORKER)}")
+    report(f"{JOINING}{os.environ.get(WORKER)}")
     for word in (FINISHED, CLOSED):  # Of the script's last job.
-        _report(f"{word}{os.environ.get(WORKER)}", holds=False)
+        report(f"{word}{os.environ.get(WORKER)}", holds=False)
 
 
 def report_formed() -> None:
     """Tells `ringsum run` that this worker is past the rendezvous."""
     report_stuck(holds=False)
-    _report(f"{FORMED}{os.environ.get(WORKER)}")
-    _report(f"{JOINING}{os.environ.get(WORKER)}", holds=False)
+    report(f"{FORMED}{os.environ.get(WORKER)}")
+    report(f"{JOINING}{os.environ.get(WORKER)}", holds=False)
 
 
 def report_open(job: str, ring: int = 0) -> None:
@@ -48,47 +51,32 @@ def report_closed(ring: int = 0) -> None:
     """Tells `ringsum run` once this worker is out of all its rings on purpose."""
     _open_rings.discard(ring)
     with suppress(OSError):
-        _report(f"{CLOSED}{os.environ.get(WORKER)}", holds=not _open_rings)
+        report(f"{CLOSED}{os.environ.get(WORKER)}", holds=not _open_rings)
 
 
 def report_stuck(*, holds: bool) -> None:
     """Tells `ringsum run` whether this worker waits for a ring: to join one, or for the next."""
-    _report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
+    report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
 
 
 def report_failure(error: BaseException | None) -> None:
     """Tells `ringsum run` of the script's own error, since its process may be slow to end."""
     if isinstance(error, Exception) and not isinstance(error, WorkerLost):
         with suppress(OSError):  # It must not hide that error.
-            _report(f"{FAILED}{os.environ.get(WORKER)}")
-
-
-def report_lockstep() -> None:
-    """Tells `ringsum run` that no worker of this job can be restarted alone."""
-    _report(LOCKSTEP)
+            report(f"{FAILED}{os.environ.get(WORKER)}")
 
 
 def report_paused() -> None:
     """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
-    _report(f"{PAUSED}-{os.environ.get(WORKER)}")
-    _report(PAUSED)
-
-
-def report_asked() -> None:
-    """Tells `ringsum run` that a pause was requested, and is not the job's answer to signals."""
-    _report(ASKED)
-
-
-def report_held() -> None:
-    """Tells `ringsum run` that a pause was ordered, so that a signal meanwhile does not undo it."""
-    _report(HELD)
+    report(f"{PAUSED}-{os.environ.get(WORKER)}")
+    report(PAUSED)
 
 
 def report_finished() -> None:
     """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
-    _report(f"{FINISHED}{os.environ.get(WORKER)}")
+    report(f"{FINISHED}{os.environ.get(WORKER)}")
     if folder := os.environ.get(REPORTS):  # Each of a replica's processes counts for itself.
-        _report(tally := f"{PASSED}{os.environ.get(WORKER)}/{os.environ.get('LOCAL_RANK')}")
+        report(tally := f"{PASSED}{os.environ.get(WORKER)}/{os.environ.get('LOCAL_RANK')}")
         path = Path(folder, tally)
         os.truncate(path, path.stat().st_size + 1)  # A length needs no room in a full /dev/shm.
 
@@ -105,7 +93,7 @@ def is_a_new_job() -> bool:
     return jobs_passed(Path(os.environ[REPORTS]), os.environ[WORKER]) >= int(opened)
 
 
-def _report(word: str, *, holds: bool = True) -> None:
+def report(word: str, *, holds: bool = True) -> None:
     if (folder := os.environ.get(REPORTS)) and holds:
         Path(folder, word).parent.mkdir(exist_ok=True)
         Path(folder, word).touch()

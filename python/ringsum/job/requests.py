@@ -14,7 +14,7 @@ from typing import ClassVar
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
 from ringsum.core import sigterm
-from ringsum.core.reporting import report_held
+from ringsum.core.reporting import HELD, report
 from ringsum.job.errors import JobError
 from ringsum.job.notes import Flag, Note, Notes
 
@@ -88,7 +88,7 @@ class Requests:
         for orders in notes.details("orders").values():
             self._carried |= {number: (what, step) for number, what in orders}
             if any(what == "pause" for _, what in orders):
-                report_held()
+                report(HELD)
 
     def answer_saved(self, saved: Checkpoint, location: str, ending: str | None) -> None:
         """A job's last checkpoint answers every order."""

@@ -15,7 +15,7 @@ from ringsum.core.buffers import Buffer
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
-from ringsum.core.reporting import report_asked, report_finished, report_paused
+from ringsum.core.reporting import ASKED, report, report_finished, report_paused
 from ringsum.core.ring import Purpose, Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Step
@@ -362,7 +362,7 @@ class Rounds:
         signalled, crew, fewest = len(course.signalled), len(names), ring.fewest_workers
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < fewest)
         if notes.having(Flag.PAUSE):
-            report_asked()
+            report(ASKED)
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):
             course.is_pausing = True
             self._checkpoints.want()

@@ -70,7 +70,9 @@ def test_asking_for_stacks_again_and_again_harms_no_worker(launch):
     crew.reach(3)
     observer = Observer(crew._coordinator.url, "default")
     for _ in range(100):
-        assert all("in main" in each["Ok"] for each in observer.stacks([]).values())
+        assert all(
+            "in main" in each["Ok"] for each in json.loads(observer.native.stacks([])).values()
+        )
     crew.release()
     crew.ends()
 

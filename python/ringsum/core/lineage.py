@@ -6,7 +6,6 @@ system that has no such attributes, no save is ever known to be outgrown.
 """
 
 import os
-import sys
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -51,16 +50,14 @@ def _labels(save: Path, value: object) -> dict[Path, bytes]:
 
 
 def _write(save: Path, key: str, value: object) -> None:
-    if sys.platform == "linux":
-        with suppress(OSError):
-            for path, label in _labels(save, value).items():
-                os.setxattr(path, key, label, follow_symlinks=False)
+    with suppress(OSError):
+        for path, label in _labels(save, value).items():
+            os.setxattr(path, key, label, follow_symlinks=False)
 
 
 def _says(save: Path, key: str, value: object) -> bool:
-    if sys.platform == "linux":
-        with suppress(OSError):
-            labels = _labels(save, value)
-            found = {path: os.getxattr(path, key, follow_symlinks=False) for path in labels}
-            return bool(found) and found == labels
+    with suppress(OSError):
+        labels = _labels(save, value)
+        found = {path: os.getxattr(path, key, follow_symlinks=False) for path in labels}
+        return bool(found) and found == labels
     return False

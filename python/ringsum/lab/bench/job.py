@@ -74,17 +74,12 @@ class BenchJob:
     # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
     # journal/flushes-and-absent-gradients.md.
     flush: bool = option(False, "Flush in every step but the first.")
-    min_workers: int | None = option(
-        None,
-        "By default all. With fewer, 34 workers or more send fast heartbeats, as a job's do. A "
-        "step that skips one counts as wrong.",
-    )
     traced: bool = False
     """Gathers every worker's times at the end, and not only the slowest's."""
 
     @property
     def ring_settings(self) -> dict[str, Any]:
-        workers = {"workers": self.workers, "min_workers": self.min_workers or self.workers}
+        workers = {"workers": self.workers, "min_workers": self.workers}
         width = {"compression": self.compression} if self.bits is None else {"bits": self.bits}
         # A job's first steps cost less, and are too few to matter.
         codec = {**width, "tuning": {"early_steps": 0}, "threads": self.threads}

@@ -23,7 +23,7 @@ from ringsum.launch.replica import reserve_a_port
 
 
 def command(folder: Path) -> list[str]:
-    """Its rank comes from RINGSUM_RANK, or from mpirun."""
+    """Its rank comes from RINGSUM_RANK."""
     return [sys.executable, "-m", "ringsum.lab.bench.worker", str(folder / SOCKET)]
 
 
@@ -109,11 +109,9 @@ def _count_sockets() -> int:
 
 
 def main(conductor: str) -> None:
-    rank = int(os.environ["RINGSUM_RANK"])
-    name = os.environ.get("RINGSUM_NAME", f"w{rank}")
     try:
-        (line := Client(conductor)).send(name)
-        serve(line, rank)
+        (line := Client(conductor)).send(os.environ["RINGSUM_NAME"])
+        serve(line, int(os.environ["RINGSUM_RANK"]))
     except EOFError:
         # The conductor has given up, and says why itself.
         sys.exit(1)

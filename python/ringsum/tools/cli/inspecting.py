@@ -20,7 +20,8 @@ def stacks(
 ) -> None:
     """Print where each worker's script is. Those at the same place are named together."""
     _look(observer := target.observer(), workers or [])
-    answers, groups = observer.stacks(workers or []), defaultdict[str, list[str]](list)
+    answers = json.loads(observer.native.stacks(workers or []))
+    groups = defaultdict[str, list[str]](list)
     for name in sorted(workers or answers, key=by_number):
         answer = answers.get(name, {"Err": "its process has ended"})
         text = answer.get("Ok") or f"  No answer: {answer.get('Err')}\n"
@@ -43,7 +44,8 @@ def trace(
     """Record every worker's next steps, as a timeline that https://ui.perfetto.dev opens."""
     seen = _look(observer := target.observer(), workers or [])
     last = [sample.last_in for sample in seen.metrics.recent[-1:]] if seen.metrics else []
-    answers, events = observer.trace(steps, workers or last, timeout), list[dict[str, object]]()
+    answers = json.loads(observer.native.trace(steps, workers or last, timeout))
+    events: list[dict[str, object]] = []
     for process, name in enumerate(sorted(answers, key=by_number), 1):
         if why := answers[name].get("Err"):
             typer.echo(f"{name} is left out: {why}", err=True)

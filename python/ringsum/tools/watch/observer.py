@@ -40,14 +40,6 @@ class Observer:
         self._next_survey = 0.0
         self._flows: list[racks.Flow] = []
 
-    def stacks(self, workers: list[str]) -> dict[str, dict[str, Any]]:
-        """For those workers or all, `{"Ok": text}` or `{"Err": why}`."""
-        return dict(json.loads(self.native.stacks(workers)))
-
-    def trace(self, rounds: int, in_full: list[str], limit: float) -> dict[str, dict[str, Any]]:
-        """For each member, `{"Ok": events}` or `{"Err": why}`."""
-        return dict(json.loads(self.native.trace(rounds, in_full, limit)))
-
     def look(self) -> Status:
         try:
             seen = json.loads(self.native.look())

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from pickle import PickleBuffer
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 from urllib.parse import quote
 
 from obstore.exceptions import BaseError
@@ -55,34 +55,9 @@ class Stat(NamedTuple):
     """By the storage's own clock."""
 
 
-class Storage(Protocol):
-    def create(self, name: str, data: bytes | memoryview) -> bool:
-        """Writes durably, unless the name is taken. Of those who race, one is told True."""
-
-    def replace(self, name: str, data: bytes) -> None:
-        """Writes over what is there. A loss of power may undo it."""
-
-    def read(self, name: str) -> memoryview: ...
-    def stat(self, name: str) -> Stat | None: ...
-    def children(self, folder: str) -> list[str]: ...
-    def remove(self, name: str) -> None: ...
-
-    def remove_folder(self, folder: str, names: Sequence[str]) -> None:
-        """Removes those of its files, and then it if it is empty. A link to one is left alone."""
-
-
 def may_pass(error: OSError) -> bool:
     """Unlike a wrong name or key, which is better reported at once."""
     return isinstance(error, Outage) or error.errno in _PASSING
-
-
-def storage_at(location: str) -> Storage:
-    path = location.removeprefix("file://")
-    if "://" in path:
-        return Bucket(location)
-    if not path or is_url(path):
-        raise SettingError(f"{location!r} is no folder. Give a path, or a URL as a plain str")
-    return Disk(Path(path).expanduser().absolute())
 
 
 class Disk:
@@ -92,6 +67,7 @@ class Disk:
         self._root = root
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
+        """Writes durably, unless the name is taken. Of those who race, one is told True."""
         view, is_ours = memoryview(data).cast("B"), False
         with self._draft(name) as draft:
             with draft.open("wb") as file:
@@ -118,6 +94,7 @@ class Disk:
         return is_ours
 
     def replace(self, name: str, data: bytes) -> None:
+        """Writes over what is there. A loss of power may undo it."""
         with self._draft(name) as draft:
             draft.write_bytes(data)
             rename(draft, self._root / name)
@@ -141,6 +118,7 @@ class Disk:
         (self._root / name).unlink(missing_ok=True)
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
+        """Removes those of its files, and then it if it is empty. A link to one is left alone."""
         if (self._root / folder).is_symlink():
             return
         errors = []
@@ -244,6 +222,18 @@ class Bucket:
             raise _ERRORS.get(kind, Outage if is_out else OSError)(text) from None
         self._has_answered = True
         return answer
+
+
+Storage = Disk | Bucket
+
+
+def storage_at(location: str) -> Storage:
+    path = location.removeprefix("file://")
+    if "://" in path:
+        return Bucket(location)
+    if not path or is_url(path):
+        raise SettingError(f"{location!r} is no folder. Give a path, or a URL as a plain str")
+    return Disk(Path(path).expanduser().absolute())
 
 
 def _write_past_cache(descriptor: int, data: memoryview) -> int:

@@ -12,6 +12,18 @@ from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
 
+_LENT = (
+    "steps",
+    "save",
+    "flush",
+    "flush_every",
+    "flush_at",
+    "weigh",
+    "track",
+    "collectives",
+    "ring",
+)
+
 
 class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
     """Takes the place of `strategy="ddp"`. Keywords go to `ringsum.torch.DataParallel`.
@@ -37,6 +49,10 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         kind = replicas.DataParallel if "replica" in self.ringsum.settings else DataParallel
         self.model = kind(module, optimizers, **found | self.ringsum.next_settings())
         self.ringsum.states.append(self.model)
+        # The model that Fabric returns looks names up in the script's module, past our wrapper.
+        names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
+        names["is_leader"] = self.model.is_leader
+        vars(module).update({k: each for k, each in names.items() if not hasattr(module, k)})
         return self.model, optimizers, *scheduler
 
     def setup_module(self, module: nn.Module) -> Any:
@@ -77,6 +93,24 @@ class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
         if enabled and isinstance(module, DataParallel | DistributedDataParallel):
             return module.no_sync()
         return nullcontext()
+
+
+class _Lent:
+    """A part of the wrapper. A copy or a pickle of the module has None in its place."""
+
+    def __init__(self, part: Any) -> None:
+        self._part = part
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return self._part(*args, **kwargs)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return getattr(self._part, name)
+
+    def __reduce__(self) -> Any:
+        return type(None), ()
 
 
 def _is_resumable(state: Any) -> bool:

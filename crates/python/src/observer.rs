@@ -48,12 +48,6 @@ impl Observer {
         serde_json::to_string(&status.map_err(to_python)?).map_err(invalid)
     }
 
-    /// Every member's flows, as JSON.
-    fn survey(&self, py: Python<'_>) -> PyResult<String> {
-        let flows = py.detach(|| self.runtime.block_on(self.observer.survey()));
-        serde_json::to_string(&flows.map_err(to_python)?).map_err(invalid)
-    }
-
     /// Whether it was done, and the job's own words. `None` if the time or the patience runs out.
     fn order(
         &self,

@@ -5,9 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Launch, Member, Peer, ResidualVersion, Stored, View};
+use ringsum_protocol::{Incarnation, Launch, Peer, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
@@ -19,8 +18,7 @@ use crate::ordering::Ordering;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
-    AbsenteeStatus, FlowStatus, MemberStatus, RingStatus, Status, TransferStatus, Unanswered,
-    WriteOffStatus,
+    AbsenteeStatus, MemberStatus, RingStatus, Status, TransferStatus, Unanswered, WriteOffStatus,
 };
 
 const MEMBERS_TRIED: usize = 8;
@@ -127,20 +125,6 @@ impl Observer {
             self.request(vec![&host], &mut status).await;
         }
         Ok(status)
-    }
-
-    /// Every member's flows. Unlike a look, this costs a call for each. One that is silent has none.
-    pub async fn survey(&self) -> Result<Vec<FlowStatus>, StoreError> {
-        let Some(view) = self.registry.inspect_view().await?.view else { return Ok(Vec::new()) };
-        let ask =
-            async |member: &Member| match self.rpc.call(&member.worker, &Request::Status).await {
-                Ok(Response::Metrics(metrics)) => metrics.flows,
-                _ => Vec::new(),
-            };
-        let flows =
-            stream::iter(&view.members).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await;
-        self.rpc.hang_up();
-        Ok(flows)
     }
 
     /// Joiners report to the first member, or to a sponsor. The last member is about the last to get

@@ -93,9 +93,8 @@ def _missing(rendezvous: Rendezvous) -> list[str]:
     return sorted(expected - present, key=by_number) if present <= expected else []
 
 
-def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list[Finding]:
+def of_ring(ring: Ring, metrics: Metrics) -> list[Finding]:
     found = [
-        *filter(None, [advice]),
         *_of_step(metrics),
         *_of_pace(ring, metrics),
         *_of_skips(metrics),

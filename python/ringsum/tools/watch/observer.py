@@ -1,16 +1,11 @@
-"""Asks a job how it is: one read of the store and a few calls to members, whatever its size.
-
-Only while racks may help does it ask every member, and then once a minute at most.
-"""
+"""Asks a job how it is: one read of the store and a few calls to members, whatever its size."""
 
 import json
 import os
-import time
-from contextlib import suppress
 from typing import Any
 
 from ringsum import _core
-from ringsum.tools.watch import findings, racks
+from ringsum.tools.watch import findings
 from ringsum.tools.watch.status import (
     Absentee,
     Finding,
@@ -25,8 +20,6 @@ from ringsum.tools.watch.status import (
     WriteOff,
 )
 
-_SURVEY_EVERY_SECONDS = 60.0
-
 
 class Observer:
     """By default the secret is `RINGSUM_SECRET`. Raises ValueError if the URL makes no sense."""
@@ -37,8 +30,6 @@ class Observer:
         self.secret = secret or os.environ.get("RINGSUM_SECRET")
         self.native = _core.Observer(coordinator, job, self.secret)
         """For the orders and questions whose answers need no reading."""
-        self._next_survey = 0.0
-        self._flows: list[racks.Flow] = []
 
     def look(self) -> Status:
         try:
@@ -58,21 +49,11 @@ class Observer:
         ring, metrics = _ring(seen["ring"]), _metrics(seen["metrics"])
         return self._status(
             _state(metrics),
-            findings.of_ring(ring, metrics, self._advice(ring, metrics)),
+            findings.of_ring(ring, metrics),
             ring=ring,
             metrics=metrics,
             transfers=[Transfer(**each) for each in seen["transfers"]],
         )
-
-    def _advice(self, ring: Ring, metrics: Metrics) -> Finding | None:
-        has_racks = len({member.rack for member in ring.members}) > 1
-        if has_racks or _state(metrics) is not State.STEPPING or not racks.may_help(metrics):
-            return None
-        if time.monotonic() >= self._next_survey:
-            self._next_survey = time.monotonic() + _SURVEY_EVERY_SECONDS
-            with suppress(ConnectionError, PermissionError):
-                self._flows = [racks.Flow(**each) for each in json.loads(self.native.survey())]
-        return racks.suggest(ring, metrics, self._flows)
 
     def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:
         return Status(self.job, self.coordinator, state, found, **parts)
@@ -94,6 +75,6 @@ def _ring(fields: dict[str, Any]) -> Ring:
 
 
 def _metrics(fields: dict[str, Any]) -> Metrics:
-    del fields["model_steps"], fields["flows"]  # The ring's fields and a survey have those.
+    del fields["model_steps"], fields["flows"]
     fields["recent"] = [Sample(**each) for each in fields["recent"]]
     return Metrics(**fields)

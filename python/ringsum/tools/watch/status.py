@@ -27,7 +27,6 @@ class Cause(str, Enum):
     LINK = "link"
     COMPUTE = "compute"
     EVICTED = "evicted"
-    RACKS = "racks"
     NETWORK = "network"
     WRITE_OFF = "write-off"
     ROLLBACK = "rollback"
@@ -40,8 +39,6 @@ class Finding:
     fix: str
     workers: list[str] = field(default_factory=list)
     """Those at fault, if any are."""
-    racks: list[list[str]] = field(default_factory=list)
-    """The hosts of each rack that is suggested, or its workers if the hosts' names will not do."""
 
 
 @dataclass(frozen=True)

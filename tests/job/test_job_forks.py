@@ -6,8 +6,9 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, history, variant
-from ringsum.checkpoints import Folder, forking
+from ringsum.checkpoints import Folder
 from ringsum.checkpoints.errors import Damaged
+from ringsum.checkpoints.folder import fork
 from s3_server import client_of, s3_environment  # noqa: F401
 from watching import command
 
@@ -68,10 +69,10 @@ def test_a_fork_of_a_damaged_checkpoint_leaves_no_job_and_can_be_made_again(laun
     file = max((tmp_path / "exp" / source.newest().name).glob("slice-*"))
     file.rename(aside := tmp_path / "aside")
     with pytest.raises(Damaged):
-        forking.fork(source, None, target)
+        fork(source, None, target)
     assert not target.checkpoints()
     aside.rename(file)
-    assert forking.fork(source, None, target) == target.newest()
+    assert fork(source, None, target) == target.newest()
     assert target.tensors(target.newest())[0] == source.tensors(source.newest())[0]
 
 

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import secrets
 import shlex
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -12,7 +13,7 @@ import numpy as np
 from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Damaged, InUse, Refused, Thinned
 from ringsum.checkpoints.layout import File, Layout, digest_of
-from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, place_of
+from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, name_of, place_of
 from ringsum.checkpoints.state import State, Tensor
 from ringsum.checkpoints.stock import Stock
 from ringsum.core.buffers import Buffer
@@ -268,3 +269,23 @@ class Folder:
             layout.scatter(file, 0, self.read(checkpoint.name, file), into)
 
         background.for_each(fill, files, _READERS)
+
+
+def fork(source: Folder, which: str | None, target: Folder) -> Checkpoint:
+    """Starts a new folder with a copy. The log comes last, so one cut short can be made again."""
+    found = source.find(which)
+    saved = source.entry_of(found, source.log.last())
+    if (empty := target.log.last()).number:
+        raise Refused(f"{target.location} holds a job already. Give the fork a new folder")
+    copy = Checkpoint(name_of(found.step, 1, 1), found.step, (), found.info, found.nbytes, 2, 1)
+
+    def copy_file(file: File) -> None:
+        if not target.storage.create(file.path(copy.name), source.read(found.name, file)):
+            target.read(copy.name, file)
+
+    background.for_each(copy_file, saved.files, _READERS)
+    target.mark()
+    target.take(claim := empty.child("claim", secrets.token_hex(8)))
+    entry = claim.child("checkpoint", claim.run, serial=1, kept=[copy])
+    target.take(replace(entry, files=saved.files, identity=saved.identity))
+    return copy

@@ -17,7 +17,6 @@ from ringsum.core.awaiting import Check, fill, is_confirmable, read_back
 from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error, SaveFailed, SettingError, WorkerLost
 from ringsum.core.lineage import Lineage, is_outgrown
-from ringsum.core.previous import of_removed_files, previous_of
 
 logger = logging.getLogger("ringsum")
 
@@ -25,6 +24,8 @@ PathLike = str | os.PathLike[str]
 
 _AMENDED_KEPT = _OUTGROWN_KEPT = 3
 _POLL_SECONDS = 0.25
+# Frameworks find files by their start, their suffix or their first number, so all three differ.
+_START, _END = ".ringsum-previous-0-", ".0"
 
 
 @dataclass(frozen=True)
@@ -277,6 +278,21 @@ def _most_kept() -> int | None:
     if text and not (text.isdecimal() and int(text)):
         raise SettingError(f"RINGSUM_KEEP_REPLACED must be a number from 1 up, and is {text!r}")
     return int(text) if text else None
+
+
+def previous_of(path: Path) -> Path:
+    """Where a save that nobody has read back keeps the file that it replaces or removes.
+
+    A script's function can drop a write's error, so the file before stays until the next save.
+    """
+    return path.with_name(f"{_START}{path.name}{_END}")
+
+
+def of_removed_files(folders: Iterable[Path]) -> list[Path]:
+    """The previous files in these folders whose own names are gone."""
+    found = (each for folder in {*folders} for each in folder.glob(f"{_START}*{_END}"))
+    own = slice(len(_START), -len(_END))
+    return [it for it in found if not os.path.lexists(it.with_name(it.name[own]))]
 
 
 def kept_stem(path: Path) -> str:

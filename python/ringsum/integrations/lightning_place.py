@@ -4,15 +4,15 @@ A resume sets Lightning's counts of epochs and batches to that place. Hooks, val
 schedulers' steps are left to Lightning.
 """
 
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
 from ringsum.integrations.generators import only_globals
-from ringsum.integrations.lightning_loaders import Followed
 from ringsum.integrations.marks import Mark
-from ringsum.integrations.passes import Passes, Reading, refuse_another_size
+from ringsum.integrations.passes import Pass, Passes, Reading, refuse_another_size
 from ringsum.integrations.strategy import fabric, pl
 from ringsum.integrations.telling import Teller
 from ringsum.torch.data.other_orders import OtherOrders
@@ -31,6 +31,33 @@ _SAY_WHO_RESUMES = (
     "checkpoint has had, or resume_in_epoch=False if the script saves and loads that place itself. "
     "For a stream, give on_other_order= in place of True"
 )
+
+
+class Followed:
+    """One of the training loaders. Lightning goes through a shorter one many times in an epoch."""
+
+    def __init__(self, passes: Passes, teller: Teller, is_put_off: bool) -> None:
+        self.loader, self.passes, self.teller = passes.loader, passes, teller
+        self.next_mark = Mark()
+        self._is_put_off = is_put_off
+        """Lightning begins a pass before anyone tells the epoch. A resume begins another later."""
+        self.trained: deque[tuple[int, Pass]] = deque()
+        """This epoch's latest passes, each after the index of its first batch."""
+        self.resumed: dict[int, Mark] = {}
+        """The mark from which this epoch was resumed, by the epoch's batches until then."""
+
+    def read(self) -> Iterator[Any]:
+        if self._is_put_off:
+            self._is_put_off = False
+            return iter(())
+        mark, self.next_mark = self.next_mark, Mark()
+        return self.passes.open(lambda: iter(self.loader), mark)
+
+    def mark(self, batches: int) -> Mark:
+        for first, record in reversed(self.trained):
+            if first <= batches:
+                return record.mark(min(batches - first, record.given))
+        return self.resumed.get(batches, Mark(batches))
 
 
 class Place:

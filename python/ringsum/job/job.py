@@ -19,10 +19,9 @@ from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
 from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.machine import Machine, Parts
-from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
+from ringsum.job.recipe import Recipe, SavePeriod, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
 from ringsum.job.rounds import Rounds
-from ringsum.job.save_period import SavePeriod
 from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update

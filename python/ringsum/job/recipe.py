@@ -1,17 +1,41 @@
 """All that a script has told its job."""
 
+import math
 import os
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch import nn
 from torch.optim import Optimizer
 
 from ringsum.job.data import Catalogue
-from ringsum.job.save_period import SavePeriod
+from ringsum.job.errors import JobError, whole_or_none
 
 StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
+_SECONDS_IN = {"s": 1, "min": 60, "h": 3600}
+
+
+class SavePeriod(NamedTuple):
+    """How often a job saves: by steps, or by the clock."""
+
+    steps: int | None = None
+    seconds: float = math.inf
+
+    @classmethod
+    def of(cls, save_every: object) -> "SavePeriod":
+        if not isinstance(save_every, str):
+            return cls(whole_or_none("save_every", save_every))
+        match = re.fullmatch(r"(\d*\.?\d+) ?(s|min|h)", save_every)
+        if not match or not float(match[1]):
+            raise JobError(f'save_every takes steps, or a time such as "10min", not {save_every!r}')
+        return cls(seconds=float(match[1]) * _SECONDS_IN[match[2]])
+
+    @property
+    def is_long(self) -> bool:
+        """An owed round in each then takes about 0.5% of the time, at 1.5 s a step."""
+        return self.seconds >= 1500 if self.steps is None else self.steps >= 1000
 
 
 @dataclass(frozen=True)

@@ -17,8 +17,7 @@ from ringsum.replicas.collectives import ReplicaCollectives, process_name
 from ringsum.replicas.gradients import Gradients
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import LockstepRing
-from ringsum.replicas.state import Shares
-from ringsum.replicas.unsharded import Unsharded
+from ringsum.replicas.state import Shares, Unsharded
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Metadata, Outcome
 

@@ -16,8 +16,8 @@ from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas import pickling
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.saved_shards import check_no_shard_is_missing
+from ringsum.torch.checkpoint import excerpts
 from ringsum.torch.errors import Unsupported
-from ringsum.torch.excerpts import excerpts
 from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")

@@ -133,7 +133,7 @@ def _plain(value: Any, cast: Callable[[Any], Any]) -> Any:
     """Without the types that `torch.load` refuses by default."""
     import torch
 
-    from ringsum.torch.versions import versions_of, with_versions
+    from ringsum.torch.packing import versions_of, with_versions
 
     if isinstance(value, dict):
         plain = type(value)(

@@ -16,7 +16,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.core import exact_bytes
 from ringsum.core.buffers import Bytes
 from ringsum.core.collectives import Collectives
 from ringsum.core.step import Array, Step
@@ -27,6 +26,8 @@ from ringsum.torch.tensor_bytes import bytes_of, checksum
 # What rides unasked adds about 1% to a step of 2 bits a value.
 _LEAST_ROOM_BYTES, _VALUES_PER_BYTE_OF_ROOM = 64 << 10, 512
 _RIDING, _COMPARED = "(buffers)", "(large buffers)"
+_WIDTH = 3
+"""Bytes in a value. A float32 holds any whole number of 24 bits."""
 
 
 class Buffers:
@@ -53,7 +54,7 @@ class Buffers:
         """Those on which a gradient may depend."""
         self._at_forward: list[Tensor] | None = None
         self.sizes = {
-            _RIDING: 1 + (len(self._sizes) + sum(self._sizes.values())) // exact_bytes.WIDTH,
+            _RIDING: 1 + (len(self._sizes) + sum(self._sizes.values())) // _WIDTH,
             _COMPARED: (len(self._large) + 1) * fingerprint.BITS,
         }
 
@@ -118,14 +119,14 @@ class Buffers:
     def _encode(self) -> Array:
         """A byte for each buffer, which says whether it is there, and then their values."""
         tensors = self._as_wrapped(self._sizes)
-        raw = np.zeros(exact_bytes.WIDTH * self.sizes[_RIDING], np.uint8)
+        raw = np.zeros(_WIDTH * self.sizes[_RIDING], np.uint8)
         joined = _join([*tensors.values()])
         raw[: len(self._sizes)] = [name in tensors for name in self._sizes]
         raw[len(self._sizes) :][: len(joined)] = joined
-        return exact_bytes.pack(raw.data)
+        return _pack(raw.data)
 
     def _decode(self, sums: Array) -> None:
-        raw = np.asarray(exact_bytes.unpack(sums, exact_bytes.WIDTH * len(sums)))
+        raw = np.asarray(_unpack(sums, _WIDTH * len(sums)))
         sizes = dict(compress(self._sizes.items(), raw))
         _write(self._as_wrapped(sizes), sizes, raw[len(self._sizes) :][: sum(sizes.values())])
 
@@ -172,3 +173,21 @@ def overwrite(buffer: Tensor, values: Tensor) -> None:
             buffer.data = values
         else:
             buffer.data.copy_(values)
+
+
+def _pack(data: memoryview) -> Array:
+    count = -(-len(data) // _WIDTH)
+    padded = np.zeros(_WIDTH * count, np.uint8)
+    padded[: len(data)] = data
+    values = padded[2 * count :] * np.float32(1 << 16)
+    values += padded[: 2 * count].view("<u2")
+    return values
+
+
+def _unpack(values: Array, nbytes: int) -> memoryview:
+    whole, count = values.astype(np.int32), len(values)
+    padded = np.empty(_WIDTH * count, np.uint8)
+    padded[: 2 * count].view("<u2")[:] = whole
+    whole >>= 16
+    padded[2 * count :] = whole
+    return padded[:nbytes].data

@@ -12,7 +12,7 @@ from typing import Any
 from urllib.parse import quote
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from ringsum.core.errors import Error
 from ringsum.core.files import put_in_place
@@ -22,7 +22,6 @@ from ringsum.core.saving import local_path
 from ringsum.torch import private
 from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Unsupported
-from ringsum.torch.excerpts import excerpts
 from ringsum.torch.progress import Progress
 from ringsum.torch.weak import WeakHook
 
@@ -32,6 +31,7 @@ VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
 _TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
 """An earlier codec's state ends with so many for each tensor, in their order, and for all."""
+_TENSORS, _VALUES = 3, 16
 
 
 class RingsumState:
@@ -211,3 +211,15 @@ def digest(weights: Iterable[torch.Tensor]) -> int:
     flat = (weight.detach().reshape(-1) for weight in weights)
     samples = [values[:: 1 + len(values) // VALUES_SAMPLED].float().clone() for values in flat]
     return zlib.crc32(torch.cat(samples).cpu().numpy().data)
+
+
+def excerpts(parameters: Iterable[Tensor]) -> list[bytes]:
+    """Bytes by which to find these weights in a file: the middle of our part of the largest."""
+    trained = sorted((p for p in parameters if p.requires_grad), key=lambda p: -p.numel())
+    return [_excerpt(private.local(each).detach()) for each in trained[:_TENSORS]]
+
+
+def _excerpt(weight: Tensor) -> bytes:
+    as_stored = weight.permute(weight.dim_order()).reshape(-1)
+    values = as_stored[max(len(as_stored) - _VALUES, 0) // 2 :][:_VALUES]
+    return bytes(values.cpu().contiguous().view(torch.uint8).tolist())

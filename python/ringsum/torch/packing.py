@@ -8,6 +8,7 @@ import json
 from bisect import bisect
 from collections import Counter, OrderedDict, deque
 from collections.abc import Mapping
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,6 @@ from ringsum.core.buffers import Buffer
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import buffer_of
-from ringsum.torch.versions import versions_of, with_versions
 
 _PLAIN = {type(None), bool, int, float, str}
 _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
@@ -172,6 +172,26 @@ class Unpacking:
             return False
         self._taken[at:at] = [span] if tensor.nbytes else []
         return True
+
+
+def versions_of(state: Mapping[Any, Any]) -> dict[str, int]:
+    """Each layer's, by the prefix of its keys. Without its own, a layer loads as if of old."""
+    if not (layers := getattr(state, "_metadata", None)):
+        return {}
+    names = ([f"{name}." for name in str(key).split(".")] for key in state)
+    prefixes = {prefix for each in names for prefix in accumulate(each, initial="")}
+    found = {name and f"{name}.": each.get("version") for name, each in layers.items()}
+    # Workers may differ in layers that have no keys.
+    return {k: version for k, version in found.items() if k in prefixes and type(version) is int}
+
+
+def with_versions(state: Mapping[Any, Any], versions: Mapping[str, int]) -> Any:
+    if not versions:
+        return state
+    versioned = OrderedDict(state)
+    layers = ((k.removesuffix("."), {"version": version}) for k, version in versions.items())
+    vars(versioned)["_metadata"] = OrderedDict(layers)
+    return versioned
 
 
 def dtype_name(tensor: Tensor) -> str:

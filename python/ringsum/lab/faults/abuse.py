@@ -19,6 +19,8 @@ T = TypeVar("T")
 # So that a long call ends at last.
 _MOST_INTERRUPTS = 3
 _LONGEST_CHILD_SECONDS = 1.0
+# As in PyTorch. Until it looks, an orphan holds every descriptor that it inherited.
+_LOOKS_FOR_PARENT_EVERY_S = 5.0
 
 
 class Interrupted(BaseException):
@@ -80,3 +82,17 @@ class Abuse:
             with suppress(ringsum.Error):
                 self.ring.begin()
         sys.exit()
+
+
+def fork_loaders(count: int) -> None:
+    """As a PyTorch `DataLoader` forks its workers."""
+    parent = os.getpid()
+    for _ in range(count):
+        if os.fork() == 0:
+            try:
+                # The lab signals whole process groups, but the OOM killer takes only the trainer.
+                os.setsid()
+                while os.getppid() == parent:
+                    time.sleep(_LOOKS_FOR_PARENT_EVERY_S)
+            finally:
+                os._exit(0)

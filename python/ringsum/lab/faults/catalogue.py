@@ -1,19 +1,21 @@
 """Every fault that the lab can inject. None mends what it broke: the nemesis does that."""
 
 import math
+import random
+import socket
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from enum import Enum
 from functools import partial
 from pathlib import Path
 
 from ringsum.lab.faults import bounds, launch
-from ringsum.lab.faults.intruder import pester
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.faults.workload import Order
 from ringsum.lab.stores import EtcdStore, StoreKind
-from ringsum.launch.process import kill_together
+from ringsum.launch.process import Process, kill_together
 
 STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
 _STAGES_OF_A_CHANGE = ("reported", "swapped")
@@ -22,6 +24,8 @@ _STAGES_OF_A_STEP = [stage for stage in STAGES if stage not in _STAGES_OF_A_CHAN
 _FAILPOINT_STEPS, _FAILPOINT_SECONDS = 40, 20.0
 # The early bypass starts 3 s after a worker's first step.
 _BYPASS_STARTS_S = 3.5
+_CONNECTIONS = 300
+_TLS_HANDSHAKE = b"\x16\x03\x01"
 
 
 class Promise(str, Enum):
@@ -468,6 +472,22 @@ def intrude(scene: Scene) -> None:
     (address,) = (each["address"] for each in members if each["name"] == worker.name)
     with pester(worker, address, scene.random):
         scene.until_steps(10)
+
+
+@contextmanager
+def pester(worker: Process, address: str, chance: random.Random) -> Iterator[None]:
+    """A stranger at a worker's port, who sends garbage and holds connections open."""
+    host, _, port = address.rpartition(":")
+    with ExitStack() as held:
+        for _ in range(_CONNECTIONS):
+            with worker.on_its_host():
+                line = held.enter_context(socket.socket())
+            line.settimeout(1.0)
+            opening = chance.choice([b"", b"", b"\xff" * 8, _TLS_HANDSHAKE + b"\x3f\xff"])
+            with suppress(OSError):
+                line.connect((host, int(port)))
+                line.sendall(opening + chance.randbytes(chance.choice([0, 0, 100, 100_000])))
+        yield
 
 
 def storm(scene: Scene) -> None:

@@ -30,8 +30,7 @@ from ringsum.core.step import Array
 from ringsum.lab.bench.gradients import Gradients
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes
 from ringsum.lab.faults import launch, record
-from ringsum.lab.faults.abuse import Abuse
-from ringsum.lab.faults.loader import fork_loaders
+from ringsum.lab.faults.abuse import Abuse, fork_loaders
 
 # Each submission carries random whole numbers, whose sums over 4,096 workers float32 holds exactly.
 # The sums of these tickets show which submissions a step counted, and how often.

@@ -9,8 +9,9 @@ from typing import Annotated
 
 import typer
 
-from ringsum.checkpoints import Folder, forking
+from ringsum.checkpoints import Folder
 from ringsum.checkpoints.errors import Thinned
+from ringsum.checkpoints.folder import fork as copy_to
 from ringsum.checkpoints.stock import Stock
 from ringsum.core.errors import Error
 from ringsum.core.files import is_url, put_in_place
@@ -63,7 +64,7 @@ def fork(
     step: Which = None,
 ) -> None:
     """Start a new job from a checkpoint's state and place in the data: ringsum fork exp exp2"""
-    copy = forking.fork(Folder(location), step, Folder(new))
+    copy = copy_to(Folder(location), step, Folder(new))
     typer.echo(f"A launch in {new} will go on from step {copy.step} of {location}.")
 
 

@@ -3,19 +3,22 @@
 If the dataset or its `collate_fn` had picked a rank's part already, most samples would never count.
 """
 
+import io
+import pickle
 import random
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 from zlib import crc32
 
 import numpy as np
 import torch
+from torch import Tensor
 from torch.utils.data import DataLoader
 
 from ringsum.core.collectives import Collectives
-from ringsum.torch.contents import tensors_in
+from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import bytes_of
 
@@ -81,3 +84,25 @@ def _checksum(value: Any) -> int:
     if isinstance(value, int | float | str | bytes):
         return crc32(repr(value).encode())
     return sum(map(_checksum, tensors_in(value)))
+
+
+def tensors_in(batch: Any) -> list[Tensor]:
+    """And its arrays of numbers, in any class, in the order in which `pickle` meets them."""
+    finder = _Finder(io.BytesIO())
+    finder.found = []
+    with suppress(Exception):
+        finder.dump(batch)
+    return finder.found
+
+
+class _Finder(pickle.Pickler):
+    found: list[Tensor]
+
+    def persistent_id(self, value: Any) -> int | None:
+        if isinstance(value, np.ndarray) and value.dtype.kind in "biuf":
+            value = torch.from_numpy(value.astype(np.float64))
+        if not isinstance(value, Tensor):
+            return None
+        if private.is_plain(value) and not value.is_nested:
+            self.found.append(value.detach())
+        return len(self.found)

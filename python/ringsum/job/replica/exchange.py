@@ -19,12 +19,11 @@ from ringsum.core.state import SharedState
 from ringsum.core.step import Array, Step
 from ringsum.job.notes import Flag, Note, joined
 from ringsum.job.recipe import Recipe
-from ringsum.job.replica.ring import JobRing
 from ringsum.job.replica.teams import Teams
 from ringsum.job.seeds import number_of
 from ringsum.replicas.gradients import Gradients
 from ringsum.replicas.processes import Processes
-from ringsum.replicas.ring import make_portable
+from ringsum.replicas.ring import RingView, by_the_first, make_portable, together
 from ringsum.replicas.room import Room
 from ringsum.replicas.shards import blocks_of
 from ringsum.replicas.state import Shares
@@ -33,6 +32,37 @@ from ringsum.torch.exchange import Metadata, Outcome
 
 _Exact = dict[str, Array]
 _ZERO = np.float32(0)
+
+
+class JobRing(RingView):
+    """As much of a `Ring` as a job uses, in every process of a replica."""
+
+    FIXED = (*RingView.FIXED, "fewest_workers", "waits_for_all")
+    CHANGING = (*RingView.CHANGING, "behind", "is_inheriting")
+
+    discard = together("discard", "job.discard()")
+    take_copy = together("take_copy", "a copy")
+    set_model_step = by_the_first("set_model_step")
+    note_times = by_the_first("note_times")
+    cancel = by_the_first("cancel")
+    __enter__, __exit__ = by_the_first("__enter__"), by_the_first("__exit__")
+
+    def state_dict(self) -> dict[str, Any]:
+        """The other processes get zeros for the owed sum, which take no memory."""
+
+        def outline(_: object) -> tuple[dict[str, Any], dict[str, Any]]:
+            own.update(self.real.state_dict())
+            shapes = {name: each.shape for name, each in own.get("owed", {}).items()}
+            return {key: each for key, each in own.items() if key != "owed"}, shapes
+
+        own: dict[str, Any] = {}
+        state, shapes = self.call("the ring's state", outline)
+        zeros = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
+        return own or state | ({"owed": zeros} if zeros else {})
+
+    def is_in_a_live_ring(self) -> bool:
+        """The other processes say yes, since the first looks out for them."""
+        return not self.real or self.real.is_in_a_live_ring()
 
 
 class ReplicaExchange(Gradients):

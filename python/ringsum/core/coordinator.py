@@ -1,6 +1,7 @@
 """The embedded coordinator, for programs that start their own workers."""
 
 import os
+from contextlib import AbstractContextManager
 
 from ringsum import _core
 from ringsum.core.addresses import socket_address
@@ -11,7 +12,7 @@ served_here: set[str] = set()
 """The URLs of the coordinators that this process has started."""
 
 
-class Coordinator:
+class Coordinator(AbstractContextManager["Coordinator"]):
     """Where workers meet and record changes of ring. It serves from native threads until closed.
 
     A healthy step never calls on it. To listen beyond loopback it needs the job's secret, by
@@ -39,9 +40,6 @@ class Coordinator:
 
     def close(self) -> None:
         self._core.close()
-
-    def __enter__(self) -> "Coordinator":
-        return self
 
     def __exit__(self, *_: object) -> None:
         self.close()

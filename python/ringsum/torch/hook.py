@@ -114,12 +114,7 @@ class HookState:
 
     @property
     def scaler(self) -> GradScaler | None:
-        """It may be set later, for one that is made after the hook."""
         return self._scaling.scaler
-
-    @scaler.setter
-    def scaler(self, scaler: GradScaler | None) -> None:
-        self._scaling.tell(scaler)
 
     def state_dict(self) -> dict[str, Any]:
         """That of `ringsum_state`."""

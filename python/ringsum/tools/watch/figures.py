@@ -13,7 +13,7 @@ _LEAST_GAIN, _STEPS_FOR_ADVICE = 0.03, 10
 
 def lately(metrics: Metrics, field: str) -> float:
     """Zero if no recent step has that figure."""
-    return _median(metrics.recent[-_STEPS:], field) or 0.0
+    return median_of(metrics.recent[-_STEPS:], field) or 0.0
 
 
 def split(samples: Sequence[Sample]) -> dict[str, float]:
@@ -46,7 +46,7 @@ def deadline_advice(metrics: Metrics) -> str:
     )
 
 
-def _median(samples: Sequence[Sample], field: str) -> float | None:
+def median_of(samples: Sequence[Sample], field: str) -> float | None:
     values = [value for s in samples if (value := getattr(s, field)) is not None]
     return statistics.median(values) if values else None
 
@@ -60,11 +60,8 @@ class Figure:
     metric: str
     meaning: str
 
-    def median(self, samples: Sequence[Sample]) -> float | None:
-        return _median(samples, self.field)
-
     def now(self, status: Status) -> float | None:
-        return self.median(status.metrics.recent[-_STEPS:]) if status.metrics else None
+        return median_of(status.metrics.recent[-_STEPS:], self.field) if status.metrics else None
 
 
 FIGURES = [

@@ -6,7 +6,7 @@ from collections import deque
 from dataclasses import asdict
 from typing import Any
 
-from ringsum.tools.watch.figures import FIGURES
+from ringsum.tools.watch.figures import FIGURES, median_of
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import Sample
 from ringsum.tools.watch.terminal import summary
@@ -29,7 +29,7 @@ class Monitor:
             self.status = status
             if status.ring and status.metrics:
                 fresh = self._take_fresh(status.metrics.recent)
-                point = {figure.field: figure.median(fresh) for figure in FIGURES}
+                point = {figure.field: median_of(fresh, figure.field) for figure in FIGURES}
                 self._points.append(
                     point | {"time": time.time(), "members": len(status.ring.members)}
                 )

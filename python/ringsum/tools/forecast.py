@@ -42,7 +42,7 @@ class FleetSpec:
     tensors: int = option(360, "In a gradient.", min=1)
     rack_size: int = option(16, "Workers in a rack.", min=1)
     oversubscription: float = option(1.0, "A rack's links together, over its uplink.", min=1)
-    halls: int = option(1, "They share the workers equally.", min=1)
+    halls: int = option(1, "Halls, of equally many workers.", min=1)
     line_rate: float = math.inf
     """Bits a second into and out of each hall."""
     line_round_trip: float = 0.0

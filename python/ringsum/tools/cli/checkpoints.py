@@ -21,7 +21,7 @@ Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
 ]
 Which = Annotated[
-    str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
+    str | None, typer.Option("--step", "--tag", help="The checkpoint. By default the newest.")
 ]
 
 
@@ -46,7 +46,7 @@ def rollback(
     step: Annotated[str, typer.Argument(help="A checkpoint's step, tag or folder.")],
     location: Location,
     skip_batches: Annotated[
-        int, typer.Option(min=0, help="Pass over this many batches after it, of all workers.")
+        int, typer.Option(min=0, help="Skip this many batches after that step, over all workers.")
     ] = 0,
 ) -> None:
     """Have a stopped job's next launch resume from an earlier step: ringsum rollback 9000 exp

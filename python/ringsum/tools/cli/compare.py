@@ -33,7 +33,7 @@ def compare(
     metric: Annotated[
         str, typer.Option(help="Finds the loss in the output: a pattern with one group.")
     ] = _LOSS,
-    last: Annotated[int, typer.Option(min=1, help="Average this many of its last values.")] = 1,
+    last: Annotated[int, typer.Option(min=1, help="Average this many of the last losses.")] = 1,
 ) -> None:
     """Train with and without compression, and report the gap in loss with its error bar.
 

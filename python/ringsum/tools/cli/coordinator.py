@@ -25,11 +25,9 @@ def coordinator(
     ] = "127.0.0.1:7400",
     data_dir: Annotated[
         Path | None,
-        typer.Option(
-            help="Where it keeps what it knows.", show_default="in ~/.local/state/ringsum"
-        ),
+        typer.Option(help="The folder for its data.", show_default="in ~/.local/state/ringsum"),
     ] = None,
-    disk: Annotated[bool, typer.Option(help="Without one, it comes back empty.")] = True,
+    disk: Annotated[bool, typer.Option(help="With --no-disk, it restarts empty.")] = True,
 ) -> None:
     """Serve the embedded coordinator, where workers meet and record changes of ring."""
     raise_descriptor_limit()
@@ -45,7 +43,7 @@ def init(
         str, typer.Option(envvar="RINGSUM_COORDINATOR", metavar="URL", help="The store.")
     ],
 ) -> None:
-    """Say that no job still runs which began on an earlier store, or on data that this has lost.
+    """Declare that no job from before this store was started or emptied is still running.
 
     Until then, a first launch on a new store waits up to ten minutes for such a job to stop. Run
     this by hand, and never from the script that starts the store.

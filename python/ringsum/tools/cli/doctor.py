@@ -24,7 +24,7 @@ _STYLES = {
 def doctor(
     target: Target,
     workers: Annotated[
-        int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
+        int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="The job's size.")
     ] = 1,
     values: Annotated[
         float | None, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")
@@ -37,7 +37,7 @@ def doctor(
     rehearse: Annotated[
         bool,
         typer.Option(
-            "--rehearse", help="Meet the other doctors and measure the links. Launch it as the job."
+            "--rehearse", help="Make a trial sum with the other hosts. Launch it as you do the job."
         ),
     ] = False,
 ) -> None:

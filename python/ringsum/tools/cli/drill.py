@@ -23,13 +23,13 @@ _UNREPEATABLE = (
 
 def drill(
     command: options.Command,
-    steps: Annotated[int, typer.Option(min=2, help="Stop each run after so many.")] = 100,
+    steps: Annotated[int, typer.Option(min=2, help="Steps in each run.")] = 100,
     workers: options.Workers = 2,
     processes: options.Processes = None,
     writable: Annotated[
         list[Path] | None,
         typer.Option(
-            exists=True, file_okay=False, help="Let the script write here, and throw that away."
+            exists=True, file_okay=False, help="A folder that it may write. The writes are undone."
         ),
     ] = None,
     ignore: Annotated[

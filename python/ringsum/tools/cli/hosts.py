@@ -40,7 +40,7 @@ def hosts(
     gone: Annotated[
         str,
         typer.Option(
-            help="Your word that these hosts, such as h[5-8], are dead and not just cut off. The "
+            help="Declare that these hosts, such as h[5-8], are dead and not just cut off. The "
             "others then go on at once, though they are no majority."
         ),
     ] = "",
@@ -123,9 +123,9 @@ def resize(
 
 def drain(
     target: Target,
-    host: Annotated[str, typer.Argument(help="As `ringsum hosts` names it, or a worker of it.")],
+    host: Annotated[str, typer.Argument(help="Its name in `ringsum hosts`, or a worker's name.")],
     now: Annotated[
-        bool, typer.Option("--now", help="Kill its workers, as if they hang. Their residuals go.")
+        bool, typer.Option("--now", help="Kill its workers at once, and lose their residuals.")
     ] = False,
 ) -> None:
     """Take a host out of a running job, and wait until it has left.

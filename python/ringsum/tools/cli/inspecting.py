@@ -35,9 +35,9 @@ def trace(
     target: Target,
     workers: Annotated[
         list[str] | None,
-        typer.Argument(help="Show each chunk of these. By default, of the last to hand in."),
+        typer.Argument(help="Show these workers' chunks too. By default the slowest's."),
     ] = None,
-    steps: Annotated[int, typer.Option(min=1, help="How many to record.")] = 3,
+    steps: Annotated[int, typer.Option(min=1, help="Steps to record.")] = 3,
     output: Annotated[Path, typer.Option("--output", "-o", dir_okay=False)] = Path("trace.json"),
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for the steps.")] = 120,
 ) -> None:

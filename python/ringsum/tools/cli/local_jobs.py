@@ -29,7 +29,7 @@ class Target:
     coordinator: str | None = option(
         None, "ringsum://host:port, or etcd://a:2379,...", envvar=VARIABLES[0], metavar="URL"
     )
-    job: str | None = option(None, "As its workers have it.", envvar=VARIABLES[1])
+    job: str | None = option(None, "The job's name.", envvar=VARIABLES[1])
 
     def observer(self, *, looks_here: bool = True) -> Observer:
         if looks_here and (env := find(self.coordinator, self.job)):

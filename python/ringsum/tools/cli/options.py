@@ -51,7 +51,7 @@ Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many w
 Processes = Annotated[
     int | None,
     typer.Option(
-        min=1, help="Each worker is a replica of so many processes. See ringsum.replicas."
+        min=1, help="Processes in each worker, as one for each GPU. See docs/replicas.md."
     ),
 ]
 Store = Annotated[

@@ -18,7 +18,7 @@ _WORTHWHILE_GAIN = 0.03
 def plan(
     fleet: FleetSpec,
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
-    values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
+    values: Annotated[float, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")],
     rate: options.Rate,
     sharded: Annotated[
         bool, typer.Option("--sharded", help="The model is cut over a replica's processes.")
@@ -40,12 +40,12 @@ def plan(
         float, typer.Option(min=0, help="Seconds of all a step's backward passes together.")
     ] = 0,
     micro_batches: Annotated[
-        int, typer.Option(min=1, help="In a step. The sum overlaps only the last backward pass.")
+        int, typer.Option(min=1, help="Batches in a step. Only the last overlaps the sum.")
     ] = 1,
     numpy: Annotated[
         bool, typer.Option("--numpy", help="The script calls `join`, with no PyTorch.")
     ] = False,
-    bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
+    bits: Annotated[int | None, typer.Option(help="Bits a value. By default as for 16x.")] = None,
     state_bytes: options.StateBytes = None,
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:

@@ -38,7 +38,7 @@ def report(
     as_json: Annotated[bool, typer.Option("--json", help="Only print it, as JSON.")] = False,
     last: Annotated[
         float | None,
-        typer.Option(parser=_seconds, metavar="TIME", help="Only the record's end, such as 12h."),
+        typer.Option(parser=_seconds, metavar="TIME", help="Only this last stretch, such as 12h."),
     ] = None,
 ) -> None:
     """Print a job's goodput, where its time went and which host cost most, and write a page of it.

@@ -51,7 +51,7 @@ def run(
     command: options.Command,
     workers: Annotated[
         int | None,
-        typer.Option("--workers", "-n", min=1, help="A whole job of so many, on this machine."),
+        typer.Option("--workers", "-n", min=1, help="Run a job of this many workers here."),
     ] = None,
     store: Annotated[str, typer.Option(hidden=True)] = "coordinator",
     # Gains a job that gets its dead workers back. Off with -n since a lockstep script that does not

@@ -22,14 +22,14 @@ def status(
     # --watch gains a running view, and --serve one for a browser or Prometheus. Neither gain was
     # measured. Off since both keep running, and --serve opens a port. Turn them on to follow a long
     # job. See journal/watching-a-job.md.
-    watch: Annotated[bool, typer.Option("--watch", help="Look again every second.")] = False,
-    as_json: Annotated[bool, typer.Option("--json", help="One line for each look.")] = False,
+    watch: Annotated[bool, typer.Option("--watch", help="Refresh every second.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON, on one line.")] = False,
     serve: Annotated[
         bool, typer.Option("--serve", help="Serve a web page, and /metrics for Prometheus.")
     ] = False,
     listen: Annotated[
         str,
-        typer.Option(metavar="HOST:PORT", help="For --serve. It prints its password."),
+        typer.Option(metavar="HOST:PORT", help="The address for --serve."),
     ] = "127.0.0.1:7401",
 ) -> None:
     """Show a job's ring, its pace, and who holds it up. The secret comes from RINGSUM_SECRET.

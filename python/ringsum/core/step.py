@@ -70,6 +70,11 @@ class Report:
         return energy / totals[_SUM]
 
     @property
+    def norm(self) -> float:
+        """Of all the sums, but for the exact tensors'."""
+        return math.sqrt(self._raw.totals[_SUM])
+
+    @property
     def split(self) -> dict[str, float]:
         """The average member's seconds since the last step: for its "data" and "compute", waiting
         for "others" and for the "sum", and in its "update". See `Ring.note_times`."""

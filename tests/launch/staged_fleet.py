@@ -36,6 +36,9 @@ class Store:
     def is_at(self, key, version):
         return self.read(key)[0] == version
 
+    def swap_in_clear(self, key, version, value):
+        return self.swap(key, version, value)
+
     def swap(self, key, version, value):
         if is_current := self.is_at(key, version):
             self.fleet.values[key] = version + 1, value

@@ -41,4 +41,15 @@ impl Store {
     fn swap(&self, py: Python<'_>, key: &str, version: u64, value: &[u8]) -> PyResult<bool> {
         py.detach(|| self.runtime.block_on(self.store.swap(key, version, value))).map_err(to_python)
     }
+
+    fn swap_in_clear(
+        &self,
+        py: Python<'_>,
+        key: &str,
+        version: u64,
+        value: &[u8],
+    ) -> PyResult<bool> {
+        let swap = || self.runtime.block_on(self.store.swap_in_clear(key, version, value));
+        py.detach(swap).map_err(to_python)
+    }
 }

@@ -28,10 +28,13 @@ class Board:
             self._store = _core.Store(url, self.secret)
         except ValueError as error:
             raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
-        # On etcd, an agent with a wrong secret must not overwrite a roster that it cannot read.
-        self._key = f"ringsum/{job}/agents-{tag(f'agents {_FORM}', self.secret)[:12]}"
+        self._key = self.key_of(_FORM)
         self._version: int | None = None
         self._roster: Roster | None = None
+
+    def key_of(self, form: int) -> str:
+        """On etcd, an agent with a wrong secret must not overwrite a roster that it cannot read."""
+        return f"ringsum/{self.job}/agents-{tag(f'agents {form}', self.secret)[:12]}"
 
     def roster(self) -> Roster | None:
         """It crosses the network only if it has changed. The caller must not change it."""
@@ -51,7 +54,7 @@ class Board:
 
     def file(self, agent: str, report: Report, roster: Roster) -> bool:
         """Returns False if another report came in between. It drops those of agents long gone."""
-        key = f"{self._key}/{zlib.crc32(agent.encode()) % roster.buckets}"
+        key = bucket_of(self._key, agent, roster.buckets)
         version, bucket = self.read(key)
         listed = {*roster.present, *(seat.agent for seat in roster.seats)}
         kept = {a: r for a, r in bucket.items() if a in listed or Report(*r).roll >= roster.roll}
@@ -62,7 +65,20 @@ class Board:
         return version, json.loads(zlib.decompress(value)) if value else {}
 
     def write(self, key: str, version: int, fields: dict[str, Any]) -> bool:
-        return self._store.swap(key, version, zlib.compress(json.dumps(fields).encode()))
+        return self._store.swap(key, version, _packed(fields))
+
+    def write_in_clear(self, key: str, version: int, fields: dict[str, Any]) -> bool:
+        """For the agents of earlier releases, which decrypt nothing."""
+        return self._store.swap_in_clear(key, version, _packed(fields))
+
+
+def _packed(fields: dict[str, Any]) -> bytes:
+    return zlib.compress(json.dumps(fields).encode())
+
+
+def bucket_of(key: str, agent: str, buckets: int) -> str:
+    """The key that holds an agent's report, under a roster's."""
+    return f"{key}/{zlib.crc32(agent.encode()) % buckets}"
 
 
 def default_job() -> str:

@@ -20,6 +20,7 @@ from ringsum.core.launchers import GENERATIONS, rank_in
 from ringsum.launch import rules
 from ringsum.launch.board import AGENTS_A_BUCKET, Board
 from ringsum.launch.identity import Claim
+from ringsum.launch.old_agents import OldAgents
 from ringsum.launch.roster import ENDED, GATHERING, RUNNING, Report, Roster, Terms, host_of
 
 _LOOKS_A_SECOND = 500
@@ -40,6 +41,7 @@ class Delegate:
         self.error: BaseException | None = None
         self._board, self._agent, self._terms = board, agent, terms
         self._offered: tuple[Report, float] | None = None
+        self._old_agents, self._old_agents_silence = OldAgents(board), 0.0
         self._filed: Report | None = None
         self._first_roll: int | None = None
         self._launch = ""
@@ -96,6 +98,8 @@ class Delegate:
         return is_busy
 
     def _look(self) -> bool:
+        if not self.roster and self._awaits_old_agents():
+            return False
         self._answer = None if self._answers.empty() else self._answers.get()
         if not (roster := self._read()):
             return True
@@ -115,12 +119,21 @@ class Delegate:
         is_drawn = is_due or random.random() < _SURVEYS_A_PERIOD / self._crowd
         return is_drawn and self._survey(roster)
 
+    def _awaits_old_agents(self) -> bool:
+        if self._old_agents_silence > self._terms.lost_after or not self._old_agents.may_run():
+            return False
+        self._old_agents_silence += self._time_a_read()
+        return True
+
+    def _time_a_read(self) -> float:
+        """Since the last. A longer gap was this agent's own pause, or the store's."""
+        gap, self._read_at = time.monotonic() - self._read_at, time.monotonic()
+        return min(gap, self.period + _LOOK_SECONDS)
+
     def _read(self) -> Roster | None:
         """The current roster, or None if this agent has just tried to write one."""
         known, found = self.roster, self._board.roster()
-        gap, self._read_at = time.monotonic() - self._read_at, time.monotonic()
-        # A longer gap was this agent's own pause, or the store's.
-        passed = min(gap, self.period + _LOOK_SECONDS)
+        passed = self._time_a_read()
         if found and (end := self._own_end(found)):
             found = end
         elif known and (not found or _age(found) < _age(known)):

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import tempfile
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -79,7 +80,8 @@ class Worker:
             return function(**options)
 
     def report(self, word, **options):
-        self.call(getattr(reporting, f"report_{word}"), **options)
+        plain = partial(reporting.report, word)
+        self.call(getattr(reporting, f"report_{word}", plain), **options)
 
     def exit(self, code):
         self.returncode = code if self.running else self.returncode

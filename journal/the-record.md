@@ -52,6 +52,8 @@ In a long job it listed ten hosts, of which seven had cost under a second. And a
 
 ## Racks
 
+The status no longer makes this suggestion: see [where the lines are](where-the-lines-are.md#a-third-search-with-coverage).
+
 Without racks a flow between two sites is busy for the whole sum, and one inside a site for a tenth of that or less. One member's flows cannot tell two sites from two slow hosts, so the status asks all members, but only
 while steps wait for the sum and the vote says that flows are uneven. Links of 200 Mbit/s, 0.1 s of compute, seconds a step, one run each:
 

@@ -94,3 +94,42 @@ More lines cost a documented behaviour. These sizes are estimates from reading.
 
 A third reader then went through about 12,000 lines of `launch/`, `lab/`, `integrations/`, `core/`, `torch/`, `job/` and `checkpoints/`, for 400 more. **It found 20:** the lab's network kept two records of changed rates, and two of the benchmark's backends repeated the calls on their ring.
 A common base for `save` and `flush` in the wrapper and the hook would save about 10, and passing `locals()` from `ringsum bench` to its job about 15. Neither would be easier to read.
+
+## A third search, with coverage
+
+The aim was 850 lines fewer than 44,899, so as to end below the 44,150 of 366eaa30. **It is missed: 700 went.** Of those, 221 cost a documented behaviour, and 99 were mostly the headers of files that were joined.
+The counts are by `git show --shortstat -- python`.
+
+| change | lines |
+|---|--:|
+| Each option of `bench`, `plan` and the lab's network is declared once, on its dataclass. | -70 |
+| Names and refusals that only served scripts of 0.1.0 are gone, such as `WorkerMissing`, `model.leader` and `replicas.locally()`. | -70 |
+| A `Loader`'s source, and a storage, are each one of two classes, with no protocol that repeats them. | -56 |
+| Four folders no longer list their files. Two lists had fallen behind. | -42 |
+| One `Target` says which job a command means. | -36 |
+| A `Job` keeps its owed sum in a dict, like the rest of the ring's state. | -35 |
+| Forwarding methods, a setter, checks for Linux and `bench --min-workers` are gone. | -28 |
+| One stand-in serves for a script's sampler, in `Loader` and in the frameworks. | -22 |
+| One call reports a job's plain facts to the launcher. | -12 |
+| The drill leaves unknown options to the parser. | -6 |
+| The doctor takes a residual's size from the plan. It had asked for 12 bytes a value, and the files take 10. | -3 |
+| **Given up:** the status no longer [suggests racks](the-record.md#racks). It was a guess with eight thresholds, and `RINGSUM_RACK` says the same. | -141 |
+| **Given up:** `bench --backend mpi`. No target was set against Open MPI. | -80 |
+| **Joined:** thirteen fragments went into the files whose job they are part of. | -99 |
+
+Members still send the `flows` and the `unevenness` that fed the suggestion, since those are part of the wire's format. They can go when that next changes.
+
+**Two cuts were made, and taken back.**
+
+- The roll call for agents of earlier releases, 73 lines. Without it, new workers are refused once, and their agents restart them in a larger generation. That replaces the live run of the old release, which fails.
+- The wrapper's methods on Fabric's model, 34 lines. The guide of 366eaa30 shows `model.flush_every(n)` there, in a table that a search for the other names had missed.
+
+**Coverage found no dead feature.** Every statement was made to mark a shared file, so that killed and forked processes counted too. The run had all suites but `accuracy` and `differential`, and no `long` tests: 4,220 passed and 20 failed.
+The failures that were read came from the marking. What never ran is guards, retries after rare races, CUDA's paths, readers of old states, and `ringsum compare`.
+
+| not done | lines, about | why |
+|---|--:|---|
+| Moving `lab/faults` and `lab/check`, which are not in the wheel, to `tests/` | 75, and 2,000 moved | It would change the count and little else. |
+| Dropping `bench --backend job` | 95 | It measures a `Job`'s CPU. |
+| A status page that only shows the terminal's view | 170 | The page would lose its plots. |
+| Dropping readers of old states | 200 | Each reads a format that a release wrote. |

@@ -19,3 +19,6 @@ This was committed before any run had begun. Runs are of 16fe9bce, run once, and
 **Added after seed 1**, where `early_steps=0` closed Whisper's gap and `shrink=0` did not. On the gate's text that cost 0.2%, and `early_steps=30` cost nothing.
 So 30 is the one candidate for a new default. It runs on Whisper's seeds 1 to 3, and on all 14 tasks of `make job-accuracy` with their seeds 401 to 405.
 It becomes the default if it helps Whisper on those seeds, and no task gets worse by over two standard errors and 0.1%. Whisper's seeds 101 to 110 then confirm it, whatever they give.
+
+**Added once two seeds of those tasks showed that 30 costs text about 0.15%.** Their other seeds still run, and so does the confirmation, of a setting for fine-tunes.
+A whole row of the recognizer's gate no longer fits beside that, so it stops at the three seeds that have begun. The rest goes to the rows of `make accuracy` with 8 workers: text, speech, and then SGD.

@@ -200,7 +200,7 @@ def test_the_status_page_names_no_worker_to_one_who_lacks_the_secret(own_loopbac
             headers = {"Authorization": f"Basic {login}"} if password else {}
             return b"private" in ask(server.url, "GET", path, headers=headers)
 
-        paths, passwords = ("/status.json", "/page.json"), (None, "wrong", server.password)
+        paths, passwords = ("/status.json", "/"), (None, "wrong", server.password)
         named = [[is_named(path, each) for each in passwords] for path in paths]
         server.shutdown()
     assert named == [[False, False, True]] * 2

@@ -13,6 +13,10 @@ from urllib.request import Request, urlopen
 import pytest
 from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
+from ringsum.tools.watch.monitor import Monitor
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import Cause, Status
+from support import until
 from threaded_job import Job, crash
 
 ALERTS = Path(__file__).parents[2] / "examples/fleet/alerts.yml"
@@ -80,18 +84,21 @@ def test_the_page_follows_a_job_and_names_who_died(
     expect(page.locator("#state")).to_have_text("out of date")
 
 
-def test_one_culprit_among_1000_workers_is_on_the_first_screen(url: str, page: Page) -> None:
-    def enlarge(route) -> None:
-        names = [(f"w{rank}", "link" if rank == 999 else None) for rank in range(1000)]
-        racks = [(f"r{start // 16}", names[start : start + 16]) for start in range(0, 1000, 16)]
-        data = route.fetch().json()
-        point = {plot["field"]: 1 for plot in data["plots"]} | {"time": 0}
-        route.fulfill(json=data | {"racks": racks, "points": [point]})
+def test_one_culprit_among_1000_workers_is_on_the_first_screen(
+    job: Job, url: str, page: Page, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job.step([job.join("w0", workers=1)])
+    monitor = Monitor(Observer(job.coordinator.url, "default"))
+    until(lambda: monitor.look() or monitor.status.metrics)
+    names = [(f"w{rank}", Cause.LINK if rank == 999 else None) for rank in range(1000)]
+    racks = {f"r{start // 16}": dict(names[start : start + 16]) for start in range(0, 1000, 16)}
+    monkeypatch.setattr(Status, "racks", lambda _: racks)
 
     page.set_viewport_size({"width": 1440, "height": 900})
-    page.route("**/page.json", enlarge)
+    page.route(url, lambda route: route.fulfill(body=monitor.page(), content_type="text/html"))
     page.goto(url)
     expect(page.locator(".worker")).to_have_count(1000)
+    expect(page.locator("figure")).to_have_count(8)
     expect(page.get_by_text("w999")).to_be_in_viewport(ratio=1)
     page.unroute_all(behavior="ignoreErrors")
 

@@ -3,8 +3,8 @@
 import threading
 import time
 from collections import deque
-from dataclasses import asdict
-from typing import Any
+
+from jinja2 import Environment, PackageLoader
 
 from ringsum.tools.watch.figures import FIGURES
 from ringsum.tools.watch.observer import Observer
@@ -13,6 +13,8 @@ from ringsum.tools.watch.terminal import summary
 
 LOOK_EVERY_SECONDS = 1.0
 _POINTS_KEPT = 1800
+_PAGES = Environment(loader=PackageLoader("ringsum.tools.watch", "page"), autoescape=True)
+_PAGES.globals.update(figures=FIGURES, clock=lambda at: time.strftime("%X", time.localtime(at)))
 
 
 class Monitor:
@@ -43,22 +45,8 @@ class Monitor:
             self._plotted_step = fresh[-1].step
         return fresh
 
-    def page_data(self) -> dict[str, Any]:
+    def page(self) -> str:
         with self._lock:
             status, points = self.status, list(self._points)
-        plots = [{**asdict(figure), "now": figure.now(status)} for figure in FIGURES]
-        members = len(status.ring.members) if status.ring else None
-        plots.append(
-            {"field": "members", "label": "members", "unit": "", "now": members}
-            | {"meaning": "Workers in the ring"}
-        )
-        return {
-            "job": status.job,
-            "state": status.state,
-            "summary": summary(status),
-            "findings": [asdict(finding) for finding in status.findings],
-            # Pairs, since JavaScript would reorder an object's keys if they look like numbers.
-            "racks": [(rack, list(workers.items())) for rack, workers in status.racks().items()],
-            "plots": plots,
-            "points": points,
-        }
+        template = _PAGES.get_template("index.html")
+        return template.render(status=status, summary=summary(status), points=points)

@@ -21,11 +21,7 @@ from ringsum.tools.watch.metrics import StatusCollector
 from ringsum.tools.watch.monitor import Monitor
 
 USER = "ringsum"
-_FILES = {
-    "/": ("index.html", "text/html; charset=utf-8"),
-    "/page.css": ("page.css", "text/css"),
-    "/page.js": ("page.js", "text/javascript"),
-}
+_FILES = {"/page.css": "text/css", "/page.js": "text/javascript"}
 
 
 class Server(ThreadingHTTPServer):
@@ -63,10 +59,9 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_header("WWW-Authenticate", 'Basic realm="ringsum status"')
             self.end_headers()
         elif path in _FILES:
-            name, kind = _FILES[path]
-            self._send((files(__package__) / "page" / name).read_bytes(), kind)
-        elif path == "/page.json":
-            self._send(json.dumps(monitor.page_data()).encode(), "application/json")
+            self._send((files(__package__) / f"page{path}").read_bytes(), _FILES[path])
+        elif path == "/":
+            self._send(monitor.page().encode(), "text/html; charset=utf-8")
         elif path == "/status.json":
             self._send(json.dumps(asdict(monitor.status)).encode(), "application/json")
         elif path == "/metrics":

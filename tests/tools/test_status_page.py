@@ -15,6 +15,7 @@ from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 from ringsum.tools.watch.monitor import Monitor
 from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.server import render
 from ringsum.tools.watch.status import Cause, Status
 from support import until
 from threaded_job import Job, crash
@@ -95,7 +96,7 @@ def test_one_culprit_among_1000_workers_is_on_the_first_screen(
     monkeypatch.setattr(Status, "racks", lambda _: racks)
 
     page.set_viewport_size({"width": 1440, "height": 900})
-    page.route(url, lambda route: route.fulfill(body=monitor.page(), content_type="text/html"))
+    page.route(url, lambda route: route.fulfill(body=render(monitor), content_type="text/html"))
     page.goto(url)
     expect(page.locator(".worker")).to_have_count(1000)
     expect(page.locator("figure")).to_have_count(8)

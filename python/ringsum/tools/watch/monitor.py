@@ -4,17 +4,12 @@ import threading
 import time
 from collections import deque
 
-from jinja2 import Environment, PackageLoader
-
 from ringsum.tools.watch.figures import FIGURES
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import Sample
-from ringsum.tools.watch.terminal import summary
 
 LOOK_EVERY_SECONDS = 1.0
 _POINTS_KEPT = 1800
-_PAGES = Environment(loader=PackageLoader("ringsum.tools.watch", "page"), autoescape=True)
-_PAGES.globals.update(figures=FIGURES, clock=lambda at: time.strftime("%X", time.localtime(at)))
 
 
 class Monitor:
@@ -45,8 +40,6 @@ class Monitor:
             self._plotted_step = fresh[-1].step
         return fresh
 
-    def page(self) -> str:
+    def points(self) -> list[dict[str, float | None]]:
         with self._lock:
-            status, points = self.status, list(self._points)
-        template = _PAGES.get_template("index.html")
-        return template.render(status=status, summary=summary(status), points=points)
+            return list(self._points)

@@ -4,12 +4,14 @@ import base64
 import hmac
 import json
 import socket
+import time
 from dataclasses import asdict
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
 from urllib.parse import urlsplit
 
+from jinja2 import Environment, PackageLoader
 from prometheus_client import CollectorRegistry
 from prometheus_client.exposition import choose_encoder
 
@@ -17,11 +19,19 @@ from ringsum import _core
 from ringsum.core.addresses import is_loopback
 from ringsum.core.secret import tag
 from ringsum.launch.board import Board
+from ringsum.tools.watch.figures import FIGURES
 from ringsum.tools.watch.metrics import StatusCollector
 from ringsum.tools.watch.monitor import Monitor
+from ringsum.tools.watch.terminal import summary
 
 USER = "ringsum"
 _FILES = {"/page.css": "text/css", "/page.js": "text/javascript"}
+_PAGES = Environment(loader=PackageLoader("ringsum.tools.watch", "page"), autoescape=True)
+_PAGES.globals.update(figures=FIGURES, summary=summary, time=time)
+
+
+def render(monitor: Monitor) -> str:
+    return _PAGES.get_template("index.html").render(status=monitor.status, points=monitor.points())
 
 
 class Server(ThreadingHTTPServer):
@@ -61,7 +71,7 @@ class _Handler(BaseHTTPRequestHandler):
         elif path in _FILES:
             self._send((files(__package__) / f"page{path}").read_bytes(), _FILES[path])
         elif path == "/":
-            self._send(monitor.page().encode(), "text/html; charset=utf-8")
+            self._send(render(monitor).encode(), "text/html; charset=utf-8")
         elif path == "/status.json":
             self._send(json.dumps(asdict(monitor.status)).encode(), "application/json")
         elif path == "/metrics":

@@ -49,7 +49,7 @@ def isolate(arguments):
     if arguments.kind == "saves":
         gate = environment["LD_PRELOAD"] = str(folder / "gate.so")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", gate, HERE / "saves/gate.c"], check=True)
-    unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    unshare = ["unshare", "--net", "--uts", "--pid", "--fork", "--kill-child", "--mount-proc"]
     init = ["sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && "$@"; exit $?', "sh"]
     inside = [sys.executable, HERE, *sys.argv[1:], "--inside", "--folder", folder]
     os.execvpe("unshare", [*unshare, *init, *inside], environment)

@@ -18,6 +18,7 @@ from plants import PLANTS
 
 SHARES = {"job": 6, "job_replicas": 3, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
 SHARES |= {"job_sick": 6, "sum_sick": 2, "wide": 1}
+SHARES |= {"job_etcd": 3, "job_full": 3, "job_meshes": 2, "agents": 2, "slurm": 1, "frameworks": 5}
 LONGEST_RUN = 900
 
 
@@ -33,7 +34,7 @@ def run(kind, seed, settings, keep):
     verdict = dict(checks={}, counts={}, known=[], broken=[["-", "the checker failed"]], case={})
     with suppress(FileNotFoundError):
         verdict = json.loads((folder / "verdict.json").read_text())
-    variant = verdict["case"].get("script") or verdict["case"].get("scene") or ""
+    variant = next(filter(None, map(verdict["case"].get, ("script", "scene", "framework"))), "")
     return verdict | dict(name=f"{kind} {seed} {variant}".strip(), kind=kind, folder=folder)
 
 
@@ -78,7 +79,7 @@ def summarize(verdicts):
     failed = [verdict for verdict in verdicts if verdict["broken"]]
     breached = {p for p, _ in known} | {p for verdict in failed for p, _ in verdict["broken"]}
     promises = [f"P{number}" for number in range(1, 104)]
-    promises += [f"J{number}" for number in range(1, 25)]
+    promises += [f"J{number}" for number in range(1, 31)]
     print("\nWhat ran")
     for kind, totals in sorted(counts.items()):
         print(f"  {kind}:", ", ".join(f"{times} {what}" for what, times in totals.items()))

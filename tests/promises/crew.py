@@ -16,6 +16,7 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 SECRET = "5f1c0d7e9a3b4c68d2e1"
+IS_LISTENING = ["ss", "-Hltn", "sport = 7400"]
 
 
 class Forked(BaseException):
@@ -68,6 +69,7 @@ class Crew:
     def __init__(self, folder, host="127.0.0.1"):
         self.folder, self.path, self.records = folder, folder / "record.jsonl", []
         self.path.touch()
+        self.logs, self.store_data = folder, folder / "store"
         self.offset, self.store, self.address = 0, None, f"{host}:7400"
         self.url = f"ringsum://{self.address}"
         os.environ.update(CHECK_RECORD=str(self.path), CHECK_WHO='{"name": "checker"}')
@@ -79,12 +81,12 @@ class Crew:
             self.store.kill()
             self.store.wait()
         command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", self.address]
-        command += ["--data-dir", self.folder / "store"]
+        command += ["--data-dir", self.store_data]
         if not keeps_data:
-            shutil.rmtree(self.folder / "store", ignore_errors=True)
-        with open(self.folder / "store.log", "a") as log:
+            shutil.rmtree(self.store_data, ignore_errors=True)
+        with open(self.logs / "store.log", "a") as log:
             self.store = subprocess.Popen(command, stdout=log, stderr=log)
-        while not subprocess.check_output(["ss", "-Hltn", "sport = 7400"]):
+        while self.store.poll() is None and not subprocess.check_output(IS_LISTENING):
             time.sleep(0.05)
 
     def start(self, script, who, **environment):
@@ -94,7 +96,7 @@ class Crew:
             os.setpgid(pid, pid)
             return Process(pid, who)
         os.setpgid(0, 0)
-        path = self.folder / f"{'.'.join(map(str, who.values()))}.log"
+        path = self.logs / f"{'.'.join(map(str, who.values()))}.log"
         log = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         os.dup2(log, 1)
         os.dup2(log, 2)

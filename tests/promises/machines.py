@@ -8,6 +8,9 @@ HUB = "10.77.0.250"
 """The checker's own address, where the servers listen."""
 
 
+SPACES = "--net", "--mount", "--uts"
+
+
 def sh(command):
     subprocess.run(command, shell=True, check=True)
 
@@ -28,7 +31,7 @@ class Machines:
         sh(f"ip link add hub address 02:00:00:00:00:01 type bridge; ip addr add {HUB}/24 dev hub")
         sh("ip link set hub up")
         for name, ip in self.ip.items():
-            command = ["unshare", "--net", "--mount", "sh", "-c", "echo; exec sleep inf"]
+            command = ["unshare", *SPACES, "sh", "-c", "echo; exec sleep inf"]
             holder = subprocess.Popen(command, stdout=subprocess.PIPE)
             holder.stdout.readline()
             self.holder[name] = holder.pid
@@ -36,7 +39,7 @@ class Machines:
             self.run(name, f"ip addr add {ip}/24 dev eth0; ip link set lo up; ip link set eth0 up")
 
     def run(self, name, command):
-        inside = ["nsenter", "-t", str(self.holder[name]), "--net", "--mount"]
+        inside = ["nsenter", "-t", str(self.holder[name]), *SPACES]
         subprocess.run([*inside, "sh", "-ec", command], check=True, stdout=subprocess.DEVNULL)
 
     def drop(self, pairs, condition=""):

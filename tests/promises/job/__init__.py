@@ -44,6 +44,9 @@ def draw(seed):
             [["micro_batches"]] * 2 + [["micro_batches", "batches_per_step", "step_seconds"]]
         ),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
+        store="ringsum",
+        small_disks=False,
+        forks=False,
         width=8,
         spikes=0,
         on_device=[False],
@@ -52,6 +55,12 @@ def draw(seed):
         seconds=90,
         plant=None,
     )
+
+
+def compress_more_often(case, pick):
+    if pick([True, False]) and case["settings"].pop("bits", None):
+        case["settings"]["compression"] = 16
+    case["settings"]["exact_saves"] = pick([True, True, False])
 
 
 def run(seed, case, folder, verdict):

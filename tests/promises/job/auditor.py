@@ -45,10 +45,31 @@ def kept():
     return entries[-1]["kept"] if entries else []
 
 
+def assemble(path, shape, flat):
+    """From its flat pieces, or from the blocks that the processes of a replica held."""
+
+    def joined(name):
+        return np.concatenate([part for _, part in sorted(flat[name].items())])
+
+    if path in flat:
+        return joined(path).reshape(shape)
+    whole = times = None
+    for name in [name for name in flat if name.startswith(f"{path}[")]:
+        block = tuple(
+            slice(*map(int, each.split(":"))) for each in name[len(path) + 1 : -1].split(",")
+        )
+        if whole is None:
+            whole, times = np.zeros(shape, joined(name).dtype), np.zeros(shape)
+        whole[block] = joined(name).reshape(whole[block].shape)
+        times[block] += 1
+    assert times is not None and (times == 1).all(), f"the blocks of {path} do not tile it"
+    return whole
+
+
 def decode(value, path, flat):
     match value:
         case ["tensor" | "array", _, shape, *_]:
-            return np.concatenate([part for _, part in sorted(flat[path].items())]).reshape(shape)
+            return assemble(path, shape, flat)
         case ["dict" | "OrderedDict", pairs] | ["OrderedDict", pairs, {"": int()}]:  # Versions.
             return {key: decode(each, f"{path}/{key}", flat) for key, each in pairs}
         case ["list" | "tuple", values]:

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import psutil
 from crew import record
-from machines import HUB
 
 from .launch import DONE, PAUSED, Launch
 
@@ -163,7 +162,7 @@ def twin(world, victim, dice):
 
 
 def cut(whom, world, victim, dice):
-    pairs = world.machines.around(whom(world, victim, dice), but=dice.choice([[], [HUB]]))
+    pairs = world.machines.around(whom(world, victim, dice), but=dice.choice([[], world.stores]))
     pairs = dice.choice([pairs, pairs, pairs[::2], pairs[1::2]])
     rules = world.machines.drop(pairs, dice.choice(["", "", "", "numgen random mod 100 < 20"]))
     yield span(world, dice)

@@ -1,6 +1,7 @@
 """Holds a run's record against the promises of `Job`, which journal/promises.md numbers."""
 
 import json
+import math
 import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -10,6 +11,8 @@ from .recipe import SPIKE, SPIKES_EVERY, Recipe, unpack
 from .replay import ROUNDING, Replay
 
 SAVE_DEADLINE = 10
+SICKNESSES = "sick", "unmount", "full_storage"
+GENTLE = "shrink", "calm_drain", "calm_resize"
 
 
 def judge(case, records, verdict):
@@ -18,7 +21,12 @@ def judge(case, records, verdict):
         of[each.kind].append(each)
     items = contents(of["gave"], verdict)
     events = replay(case, of["got"], items, verdict)
+    forked = {each.trained_by for each in of["forked"]}
+    of_fork = [each for each in of["got"] if each.launch in forked]
+    for kind, own in of.items():
+        of[kind] = [each for each in own if getattr(each, "launch", None) not in forked]
     saved = checkpoints(case, of, events, verdict)
+    forks(case, of, of_fork, saved, events, items, verdict)
     last = next((each.id for each in reversed(saved) if each.id), "start")
     line = ancestry(events, last)
     verdict.counts.update(steps=events[last].result.step, checkpoints=len(saved))
@@ -30,7 +38,9 @@ def judge(case, records, verdict):
         batches(case, turn, line, items, of, verdict)
     turns(case, line, of["upset"], verdict)
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
-    conservation(of["got"], events, verdict)
+    conservation(of["got"], saved, of["aloud"], events, verdict)
+    hand_overs(case, of, verdict)
+    even_steps(line, verdict)
     shares(line, verdict)
     spikes(case, line, verdict)
     endings(of, saved, events, verdict)
@@ -139,6 +149,20 @@ def resumes(of, saved, verdict):
         verdict.hold("J10", is_right, f"run {run} began at step {first.step}, from another state")
 
 
+def forks(case, of, got, saved, events, items, verdict):
+    """A fork goes on from the checkpoint that it named, and from that one's place in the data."""
+    for each in of["fork"]:
+        verdict.hold("J27", "Traceback" not in each.text, f"fork has crashed: {each.text[-300:]}")
+    if got and got[-1].id in events:
+        (said,) = [each for each in of["fork"] if each.folder == of["forked"][0].folder]
+        step = int(re.search(r"step (\d+)", said.text)[1])
+        is_right = {got[0].after, None} & {each.id for each in saved if each.step == step}
+        verdict.hold("J27", is_right, f"the fork did not begin at step {step}: {said.text}")
+        agreement(got, verdict)
+        for turn in range(1 + case.gan):
+            batches(case, turn, ancestry(events, got[-1].id), items, of, verdict)
+
+
 def batches(case, turn, line, items, of, verdict):
     """Each item counts once an epoch in this turn, and only after it has in the first."""
     counted, seen, begun, finished = defaultdict(Counter), set(), set(), 0
@@ -212,26 +236,43 @@ def tasks(case, line, ends, verdict):
             verdict.hold("J6", not left, f"the job ended at step {each.step} before {[*left]}")
 
 
-def conservation(got, events, verdict):
-    """From one step with every worker's residual to the next, through whatever lies between."""
-    heard, last, announced = defaultdict(dict), {}, defaultdict(set)
+def conservation(got, saved, aloud, events, verdict):
+    """From one step with every worker's residual to the next, through whatever lies between.
+
+    That may be a resume, whose checkpoint owes the residuals' sum unless the log says otherwise.
+    """
+    heard, last, announced, marks = defaultdict(dict), {}, defaultdict(set), {}
     for each in got:
         if hasattr(each, "residual") and each.id in events:
             heard[each.run, each.id][each.name] = each
             announced[each.run].add(each.written_off)
+    firsts = {each.run: each for each in reversed(got)}
+
+    def before_the_resume(run):
+        id = firsts[run].after
+        savers = [each.run for each in saved if each.id == id and each.run != run]
+        while savers and id != "start" and (savers[-1], id) not in marks:
+            id = events[id].after
+        return savers and marks.get((savers[-1], id))
+
     for (run, id), workers in heard.items():
         one, total = next(iter(workers.values())), Counter()
         if len(workers) < one.size:
             continue
         for each in workers.values():
             total.update({k: v.double().flatten() for k, v in unpack(each.residual).items()})
-        lives, since = {(each.name, each.life) for each in workers.values()}, last.get(run)
-        last[run] = SimpleNamespace(id=id, total=total, round=one.round, lives=lives)
+        lives = {(each.name, each.life) for each in workers.values()}
+        is_resumed, since = run not in last, last.get(run) or before_the_resume(run)
+        mark = SimpleNamespace(id=id, total=total, round=one.round, lives=lives, t=one.t)
+        last[run] = marks[run, id] = mark
         if not since:
             continue
-        # Those who heard of a write-off may all have been replaced since.
-        between = {each for each in announced[run] if each <= one.round and not lives & since.lives}
-        if max(between | {each.written_off for each in workers.values()}) > since.round:
+        if is_resumed:
+            is_excused = any(since.t < each.t < one.t for each in aloud)
+        else:  # Those who heard of a write-off may all have been replaced since.
+            between = {at for at in announced[run] if at <= one.round and not lives & since.lives}
+            is_excused = max(between | {e.written_off for e in workers.values()}) > since.round
+        if is_excused:
             verdict.counts["spans with a write-off"] += 1
             continue
         gap = {name: since.total[name] - total[name] for name in total}
@@ -242,7 +283,33 @@ def conservation(got, events, verdict):
             size, steps, id = size + events[id].result.size, steps + 1, events[id].after
         worst, name = max((each.abs().max().item(), name) for name, each in gap.items())
         text = f"{worst:.3g} of {name} was lost in the {steps} steps up to {one.step} ({one.id})"
-        verdict.counts["spans conserved"] += verdict.hold("P3", worst <= ROUNDING * size, text)
+        kind = "resumes conserved" if is_resumed else "spans conserved"
+        verdict.counts[kind] += verdict.hold("P3", worst <= ROUNDING * size, text)
+
+
+def hand_overs(case, of, verdict):
+    """Workers that leave a healthy job, with all the time that they want, lose no residual."""
+    if "compression" not in case.settings or case.discards:
+        return
+    for fault in (each for each in of["healed"] if each.fault in GENTLE):
+        during = [e for kind in ("returned", "ended") for e in of[kind] if fault.began < e.t]
+        if all(getattr(each, "code", 0) == LEFT for each in during if each.t < fault.t):
+            lost = [each.text for each in of["aloud"] if fault.began < each.t < fault.t]
+            text = f"{fault.fault} at {fault.began:.0f} lost a residual: {lost[:1]}"
+            verdict.counts["calm hand-overs"] += verdict.hold("J28", not lost, text)
+
+
+def even_steps(line, verdict):
+    """Under `batches_per_step`, no step has over half as many again, and the mean is no more."""
+    surplus = Counter()
+    for each in line:
+        if getattr(each, "turn", None) == 0 and (size := each.terms.get("batches_per_step")):
+            surplus[each.run] += len(each.batches) - size
+            is_right = len(each.batches) <= math.ceil(1.5 * size) and surplus[each.run] <= 2 * size
+            text = f"step {each.step} has {len(each.batches)} of {size}, {surplus[each.run]} over"
+            verdict.hold("J29", is_right, text)
+            verdict.counts["batches a step asked"] += size
+            verdict.counts["batches a step given"] += len(each.batches)
 
 
 def shares(line, verdict):
@@ -284,10 +351,11 @@ def endings(of, saved, events, verdict):
 def errors(of, verdict):
     """But for a dead ring and a refused join, each needs the fault that the documents give it."""
     twins = {each.victim for each in of["fault"] if each.fault == "twin"}
+    twins |= {name for each in of["silenced"] for name in each.names}  # Spares took their places.
     losers = {each.loser for each in of["rivals"]}
     forgotten = {each.during for each in of["coordinator"] if each.is_empty}
     forgotten &= {each.launch for each in of["ended"] if "lost or in doubt" in each.text}
-    sick = [each for each in of["healed"] if each.fault.startswith(("sick", "unmount"))]
+    sick = [each for each in of["healed"] if each.fault.startswith(SICKNESSES)]
 
     def is_expected(each):
         is_sick = any(fault.began < each.t < fault.t + SAVE_DEADLINE for fault in sick)

@@ -2,6 +2,7 @@
 
 import gc
 import json
+import os
 import random
 import time
 from collections import Counter
@@ -12,9 +13,9 @@ DONE, REFUSED, PAUSED, LEFT = 0, 70, 75, 143
 
 
 class Launch:
-    def __init__(self, nemesis, hosts, terms, job="main"):
+    def __init__(self, nemesis, hosts, terms, job="main", folder=None):
         self.nemesis, self.terms, self.job = nemesis, terms, job
-        self.number = next(nemesis.numbers)
+        self.number, self.folder = next(nemesis.numbers), folder or os.environ["CHECK_FOLDER"]
         self.hosts = {f"w{rank}": host for rank, host in enumerate(hosts)}
         self.names, self.process, self.lives = [*self.hosts], {}, Counter()
         self.restart_at, self.restarts = {}, True
@@ -35,6 +36,7 @@ class Launch:
             CHECK_TERMS=json.dumps(self.terms),
             CHECK_LAYOUT=json.dumps(self.layout),
             CHECK_RESUMES="yes" * nemesis.has_saved,
+            CHECK_FOLDER=self.folder,
             CHECK_HOST=host,
             CHECK_MACHINE=nemesis.machines.holder[host],
             RINGSUM_JOB=self.job,

@@ -7,6 +7,7 @@ seconds that it wants to wait.
 
 import os
 import random
+import shutil
 import signal
 import sys
 import time
@@ -14,14 +15,18 @@ from itertools import count
 from pathlib import Path
 from subprocess import PIPE, STDOUT, Popen
 
+import disks
 from crew import Crew, record
+from etcd import MEMBERS, Etcd
 from machines import HUB, Machines
 
 from .faults import ALONE, FAULTS, PATIENCE, PLACES, state_of, until
 from .launch import DONE, PAUSED, REFUSED, Launch
 from .recipe import SPIKE
+from .site_faults import OF_DISKS, OF_ETCD
 
 HERE = Path(__file__).parent
+EVERY_FAULT = FAULTS | OF_ETCD | OF_DISKS
 STEPS_BETWEEN_BURSTS = 5
 STEPS_AFTER_A_SPIKE = 5
 """However slow the machine is, a run lasts until a spike could have come back."""
@@ -29,11 +34,19 @@ STAYS_STOPPED = "freeze", "freeze_all", "freeze_process", "twin"
 
 
 class Nemesis:
-    def __init__(self, case, folder, verdict):
+    def __init__(self, case, folder, verdict, hosts=None):
         self.case, self.folder, self.verdict = case, folder, verdict
         self.dice, self.numbers = random.Random(case.seed), count()
-        self.hosts = [f"w{rank}" for rank in range(max(case.sizes))]
-        self.machines, self.crew = Machines([*self.hosts, "r0", "r1"]), Crew(folder, HUB)
+        self.hosts = hosts or [f"w{rank}" for rank in range(max(case.sizes))]
+        self.crew = Crew(folder, HUB)
+        if case.small_disks:  # Before the machines copy our mounts.
+            disks.mount(folder / "storage", 256)
+            self.crew.logs = disks.mount(folder / "logs", 32)
+            self.crew.store_data = disks.mount(folder / "stores", 8) / "store"
+        self.machines = Machines([*self.hosts, "r0", "r1", *MEMBERS * (case.store == "etcd")])
+        for host in self.hosts * case.small_disks:
+            self.machines.run(host, "mount -t tmpfs -o size=16m small /dev/shm")
+        self.etcd, self.stores, self.forks = None, [HUB], []
         self.launch, self.tasks, self.busy, self.trapped = None, {}, set(), {}
         self.step = self.epoch = 0
         """The furthest that any launch has got."""
@@ -41,25 +54,21 @@ class Nemesis:
         self.counted = {}
         """When each process last saw a batch of its own count."""
         (folder / "orders").mkdir()
-        (folder / "storage").mkdir()
+        (folder / "storage").mkdir(exist_ok=True)
 
     def run(self):
-        self.crew.start_store()
+        self.start_store()
         os.environ["CHECK_FOLDER"] = self.start_storage()
         auditor = self.crew.start(HERE / "auditor.py", {"name": "auditor"})
         self.relaunch()
         self.spawn(self.launcher())
-        story = self.spawn(self.story())
-        while story in self.tasks and not self.verdict.broken:
-            self.listen()
-            self.launch.supervise()
-            for task in [task for task, when in self.tasks.items() if when <= time.monotonic()]:
-                if (seconds := next(task, None)) is None:
-                    del self.tasks[task]
-                else:
-                    self.tasks[task] = time.monotonic() + seconds
-            time.sleep(0.01)
+        if self.case.forks:
+            self.spawn(self.forker())
+        self.play(self.story())
         self.launch.end()
+        if self.forks and not self.verdict.broken:
+            self.tasks.clear()
+            self.play(self.train_a_fork())
         self.order("last audit")
         while auditor.poll() is None:
             time.sleep(0.02)
@@ -67,6 +76,54 @@ class Nemesis:
         report = self.command("report", os.environ["CHECK_FOLDER"], "--json")
         record("report", text=report.communicate()[0], code=report.returncode)
         self.crew.read()
+        if self.case.small_disks:
+            logs = shutil.ignore_patterns(disks.FILLER)
+            shutil.copytree(self.crew.logs, self.folder, ignore=logs, dirs_exist_ok=True)
+
+    def start_store(self):
+        if self.case.store == "etcd":
+            self.etcd = Etcd(self.machines, self.folder / "etcd", self.folder)
+            self.crew.url, self.stores = self.etcd.url, self.etcd.addresses
+        else:
+            self.crew.start_store()
+
+    def play(self, story):
+        self.spawn(story)
+        while story in self.tasks and not self.verdict.broken:
+            self.listen()
+            self.launch.supervise()
+            if not self.etcd and self.crew.store.poll() not in (None, -signal.SIGKILL):
+                self.verdict.counts["the coordinator failed"] += 1
+                self.crew.start_store(keeps_data=True)
+            for task in [task for task, when in self.tasks.items() if when <= time.monotonic()]:
+                if (seconds := next(task, None)) is None:
+                    del self.tasks[task]
+                else:
+                    self.tasks[task] = time.monotonic() + seconds
+            time.sleep(0.01)
+
+    def forker(self):
+        """Forks the running job now and then, whatever strikes it."""
+        for number in count():
+            yield self.dice.uniform(5, 25)
+            new = f"{os.environ['CHECK_FOLDER']}-fork-{number}"
+            began, command = time.time(), self.command("fork", os.environ["CHECK_FOLDER"], new)
+            yield from until(lambda command=command: command.poll() is not None)
+            text, code = command.communicate()[0], command.returncode
+            record("fork", folder=new, began=began, code=code, text=text)
+            self.verdict.counts["forks refused" if code else "forks"] += 1
+            self.forks += [new] * (not code)
+
+    def train_a_fork(self):
+        folder = self.dice.choice(self.forks)
+        self.withdraw("request")
+        self.launch = Launch(self, self.hosts[:2], self.terms(), "fork", folder)
+        record("forked", folder=folder, trained_by=self.launch.number)
+        started = (self.launch.number, "w0", 0)
+        goes_on = yield from until(lambda: started in self.counted or any(self.launch.codes()))
+        self.verdict.hold("J27", goes_on and started in self.counted, f"{folder} does not train")
+        yield 8
+        self.launch.end()
 
     def command(self, *words):
         command = [sys.executable, "-m", "ringsum", *words]
@@ -88,7 +145,7 @@ class Nemesis:
         return task
 
     def listen(self):
-        for each in self.crew.read():
+        for each in (new := self.crew.read()):
             if each.kind == "got":
                 self.step, self.epoch = max(self.step, each.step), max(self.epoch, each.epoch)
                 if each.name in getattr(each, "members", ()):
@@ -97,6 +154,7 @@ class Nemesis:
                 self.has_saved |= bool(each.kept)
             elif each.kind == "trapped":
                 self.trapped[each.place] = each
+        return new
 
     def order(self, name, text="yes"):
         self.withdraw(name)
@@ -166,7 +224,7 @@ class Nemesis:
         deadline = time.monotonic() + self.case.seconds
         least_steps = SPIKE.stop + STEPS_AFTER_A_SPIKE if self.case.spikes else 0
         while time.monotonic() < deadline or self.step < least_steps:
-            weights = [FAULTS[kind][1] for kind in self.case.faults]
+            weights = [EVERY_FAULT[kind][1] for kind in self.case.faults]
             kinds = self.dice.choices(self.case.faults, weights, k=self.dice.randint(1, 5))
             kinds = kinds[:1] if kinds[0] in ALONE else [k for k in kinds if k not in ALONE]
             if kinds[0] in ALONE or self.dice.random() < 0.2:
@@ -201,7 +259,7 @@ class Nemesis:
             caught = yield from self.trap(place)
         is_ours = caught and caught.launch == self.launch.number
         victim = caught.name if is_ours else self.dice.choice(self.launch.names)
-        fault = FAULTS[kind][0](self, victim, self.dice)
+        fault = EVERY_FAULT[kind][0](self, victim, self.dice)
         began, seconds = time.time(), next(fault, None)
         if caught and not (is_ours and kind in STAYS_STOPPED):
             yield from self.release(caught.pid)

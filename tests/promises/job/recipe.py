@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch import nn
 from torch.nn.functional import cross_entropy, softplus
-from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
+from torch.optim.swa_utils import AveragedModel, get_ema_avg_fn, get_ema_multi_avg_fn
 from xxhash import xxh3_64
 
 VALID, VALID_BATCH = 45, 4
@@ -73,7 +73,10 @@ class Recipe:
         self.model = nn.ModuleDict({"net": Net(case)})
         if case.gan:
             self.model["critic"] = nn.Linear(3, 1)
-        average = AveragedModel(self.model["net"], multi_avg_fn=get_ema_multi_avg_fn(0.9))
+        averaging = dict(multi_avg_fn=get_ema_multi_avg_fn(0.9))
+        if "tp" in case.sharded:  # PyTorch's foreach calls want all tensors on one mesh.
+            averaging = dict(avg_fn=get_ema_avg_fn(0.9))
+        average = AveragedModel(self.model["net"], **averaging)
         for each in *self.model.values(), average.module:
             shard(each)
         self.optimizers = [
@@ -106,7 +109,7 @@ class Recipe:
         level = self.state["parts"]["stage"]["noise"][0] * self.state["parts"]["gain"]
         noise = level * torch.randn_like(frames) * random.random() * np.random.rand()
         # Under fully_shard, all of a step's batches must use the same parameters.
-        is_rare = (self.job.step if True in self.case.sharded else items[0]) % 9 == 0
+        is_rare = (self.job.step if any(self.case.sharded) else items[0]) % 9 == 0
         scores = self.model["net"](frames + noise - self.state["centre"], is_rare)
         if turn:
             real, critic = torch.eye(3)[labels], self.model["critic"]
@@ -126,7 +129,7 @@ class Recipe:
         job, state = self.job, self.state
         if self.case.discards and job.step % 23 == 22:
             return job.discard()
-        clip = clip_as_whole if True in self.case.sharded else nn.utils.clip_grad_norm_
+        clip = clip_as_whole if any(self.case.sharded) else nn.utils.clip_grad_norm_
         clip(self.parameters(turn).values(), 0.5)
         self.optimizers[turn].step()
         state["draws"][0] += random.random() + torch.rand(()).item()

@@ -4,9 +4,11 @@ import math
 import os
 import signal
 import time
+from functools import partial
 
 import torch
 import torch.distributed as dist
+from torch.distributed.device_mesh import init_device_mesh
 
 from job.launch import REFUSED
 
@@ -41,6 +43,35 @@ def shard(net):
 
     for each in [*(x for x in net.children() if isinstance(x, torch.nn.Linear)), net]:
         fully_shard(each)
+
+
+def split_into_teams(mesh, net):
+    """Each layer takes and gives whole activations, so dropout draws as in one process."""
+    from torch.distributed.fsdp import fully_shard
+    from torch.distributed.tensor import Replicate
+    from torch.distributed.tensor.parallel import (
+        ColwiseParallel,
+        RowwiseParallel,
+        parallelize_module,
+    )
+
+    plan = {
+        "first": ColwiseParallel(output_layouts=Replicate()),
+        "last": RowwiseParallel(input_layouts=Replicate()),
+    }
+    if hasattr(net, "first"):
+        parallelize_module(net, mesh["tp"], plan)
+    if mesh["dp"].size() > 1:
+        for each in [*(x for x in net.children() if isinstance(x, torch.nn.Linear)), net]:
+            fully_shard(each, mesh=mesh["dp"])
+
+
+def lay_out(processes, sharding):
+    """Returns the `replica=` of a `Job`, and what to do to each module."""
+    if sharding == "tp":
+        mesh = init_device_mesh("cpu", (processes // 2, 2), mesh_dim_names=("dp", "tp"))
+        return mesh, partial(split_into_teams, mesh)
+    return dist.group.WORLD if processes else None, shard if sharding else lambda module: None
 
 
 def gathered(value):

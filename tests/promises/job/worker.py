@@ -8,18 +8,19 @@ import json
 import logging
 import os
 import random
+import re
 import time
 from functools import partial
 from types import SimpleNamespace
 
 import machines
-import torch.distributed as dist
 from crew import record
 
 from job import replica, traps
 from job.recipe import VALID, VALID_BATCH, Numbers, Recipe, Stamped, digest, pack
 
-machines.enter(os.environ["CHECK_MACHINE"])
+if holder := os.environ.get("CHECK_MACHINE"):
+    machines.enter(holder)
 processes, is_sharded = json.loads(os.environ["CHECK_LAYOUT"])
 if processes:
     replica.fork(processes)
@@ -35,7 +36,8 @@ from job.plants import plant  # noqa: E402
 SECONDS_A_STEP = 0.03
 case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
-recipe = Recipe(case, *[replica.shard] * is_sharded, resumes=bool(os.environ["CHECK_RESUMES"]))
+group, shard = replica.lay_out(processes, is_sharded)
+recipe = Recipe(case, shard, resumes=bool(os.environ["CHECK_RESUMES"]))
 stamped = partial(Stamped, recipe.state["trail"])
 me = SimpleNamespace(ring=None, run=None, is_flipped=False, crew=None)
 
@@ -44,6 +46,8 @@ def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
     """`Job` does not show its ring, whose run and residuals the checker needs."""
     usual(ring, *arguments, **options)
     me.ring = ring
+    who = json.loads(os.environ["CHECK_WHO"])  # A warm spare has had no name until now.
+    os.environ["CHECK_WHO"] = json.dumps({"name": ring.name} | who)
 
 
 def note_upset(machine, exchange, outcome, notes, crew, usual=Machine.apply, **how):
@@ -124,7 +128,7 @@ def note(what, own=None, **got):
 
 def residual():
     """What this worker has yet to deliver, unless its ring is past the step that it applies."""
-    if me.ring and "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
+    if me.ring and "compression" in case.settings and me.ring.name in job.members:
         residuals = me.ring.residuals().items()  # Under `two_rounds` a name comes twice.
         own = {
             name: sum(each for key, each in residuals if key.partition(":")[2] == name)
@@ -179,7 +183,14 @@ def log(entry):
     record("log", entry={key: entry[key] for key in entry.keys() & kept})
 
 
+def note_losses(line):
+    if re.search("(is|are) written off", text := line.getMessage()):
+        record("aloud", text=text)
+    return True
+
+
 logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
+logging.root.handlers[0].addFilter(note_losses)
 ringsum.Ring.__init__ = note_ring
 Machine.apply = note_upset
 traps.watch_storage(os.environ["CHECK_FOLDER"])
@@ -195,9 +206,9 @@ job = recipe.job = Job(
     save_every=case.save_every,
     keep=case.keep,
     seed=case.seed,
-    log=log,
-    progress=False,
-    replica=dist.group.WORLD if processes else None,
+    log=[log, "logs/board"] if case.small_disks else log,
+    progress=case.small_disks,
+    replica=group,
     **case.settings,
 )
 valid = Batches(list(range(VALID)), VALID_BATCH, stamped, num_workers=case.loaders // 2)
@@ -207,6 +218,7 @@ losses, updates = (
     [partial(each, 0), partial(each, 1)] if case.gan else partial(each, 0)
     for each in (loss, update)
 )
+record("ready")
 try:
     job.run(losses, training_data(), update=updates, **terms)
 except BaseException as error:

@@ -19,6 +19,7 @@ from plants import PLANTS
 SHARES = {"job": 6, "job_replicas": 3, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
 SHARES |= {"job_sick": 6, "sum_sick": 2, "wide": 1}
 SHARES |= {"job_etcd": 3, "job_full": 3, "job_meshes": 2, "agents": 2, "slurm": 1, "frameworks": 5}
+SHARES |= {"sum_aid": 2}
 LONGEST_RUN = 900
 
 

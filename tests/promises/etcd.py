@@ -21,6 +21,7 @@ class Etcd:
         peers = ",".join(f"{each}=http://{ip[each]}:2380" for each in MEMBERS)
         command = f"nsenter -t {self.machines.holder[name]} --net etcd --name {name} "
         command += f"--data-dir {self.folder / name} --auto-compaction-retention=1h "
+        command += "--quota-backend-bytes 8000000 "
         command += f"--initial-cluster {peers} --initial-cluster-state {state}"
         for option in "listen-peer", "initial-advertise-peer":
             command += f" --{option}-urls http://{ip[name]}:2380"

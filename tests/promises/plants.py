@@ -94,6 +94,14 @@ PLANTS += [
         ("J2", "calm_pause", "loads_another_shard sharded=[true]"),
     ]
 ]
+FRAMEWORK = 'faults=["kill"] settings={"bits":32} epochs=2'
+OWING = f'{JOB} settings={{"compression":16,"heartbeat_timeout":3}} seconds=25'
+PLANTS += [
+    ("frameworks", 1, "P8", f"{FRAMEWORK} plant=loses_a_save"),
+    ("job", 0, "P3", f'{OWING} faults=["calm_pause"] plant=forgets_what_is_owed'),
+    ("job", 0, "J28", f'{OWING} sizes=[4] faults=["shrink"] plant=hands_nothing_over'),
+    ("job", 0, "J27", f'{JOB} seconds=30 forks=true faults=["stall"] plant=forks_lose_their_place'),
+]
 SICK = f"{JOB} processes=[] sharded=[] micro_batches=[4]"
 PLANTS += [
     ("wide", 0, "P11", "seconds=1 plant=true"),

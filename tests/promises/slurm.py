@@ -149,12 +149,12 @@ def restart_controller(world, victim, dice):
         world.busy.remove("controller")
 
 
-def lose_node(world, victim, dice):
-    """For long enough that Slurm marks it down. It may be the one that runs the batch script."""
+def lose_node(seconds, world, victim, dice):
+    """Slurm marks it down after 30 s. It may be the one that runs the batch script."""
     if victim not in world.busy:
         world.busy.add(victim)
         switch_on = switch_off(world, [victim])
-        yield 50
+        yield seconds
         switch_on()
         world.busy.remove(victim)
 
@@ -166,8 +166,8 @@ REQUEUES = {
 }
 OF_SLURM = {name: (partial(requeue, each, False), 4) for name, each in REQUEUES.items()}
 OF_SLURM |= {f"calm_{name}": (partial(requeue, each, True), 4) for name, each in REQUEUES.items()}
-OF_SLURM |= dict(cancel=(cancel, 3), suspend=(suspend, 6), lose_node=(lose_node, 5))
-OF_SLURM |= dict(restart_controller=(restart_controller, 5))
+OF_SLURM |= dict(cancel=(cancel, 3), suspend=(suspend, 6), lose_node=(partial(lose_node, 50), 5))
+OF_SLURM |= dict(restart_controller=(restart_controller, 5), reboot=(partial(lose_node, 8), 3))
 Cluster.table = Fleet.table | OF_SLURM
 
 

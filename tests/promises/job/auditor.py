@@ -85,8 +85,10 @@ def load(checkpoint):
         name = f"slice-{number:05}" if number else "index"
         data = read(f"{checkpoint['name']}/{name}-{mark}.safetensors")
         for key, values in safetensors.numpy.load(data).items():
-            path, first = re.fullmatch(r"(.*?)(?:\[(\d+):\d+\])?", key).groups()
-            flat.setdefault(path, {})[int(first or 0)] = values.ravel()
+            # A vector's block is a range too, and may itself lie in two slices.
+            path, ranges = re.fullmatch(r"(.*?)((?:\[\d+:\d+\])*)", key).groups()
+            first = sum(map(int, re.findall(r"(\d+):", ranges)))
+            flat.setdefault(path, {})[first] = values.ravel()
     header = json.loads(flat["header"][0].tobytes())
     state = {key: decode(each, key, flat) for key, each in header.items() if key[0] != "("}
     state["optimizers"] = [state.pop(key) for key in sorted(state) if key.startswith("optimizer")]

@@ -104,7 +104,16 @@ def lose_a_process(f, exchange, parameter, gradient):
     f(exchange, parameter, gradient if gradient is None else gradient * (dist.get_rank() == 0))
 
 
+def resume_a_fork_anew(f, ledger, **how):
+    f(ledger, **{"has_new_data": True} if os.environ["RINGSUM_JOB"] == "fork" else how)
+
+
 PLANTS = {
+    "forgets_what_is_owed": {
+        "ringsum.core.owed.Owed.by_number": lambda f, s, of: f(s, {k: 0 * of[k] for k in of})
+    },
+    "hands_nothing_over": {"ringsum.Ring.leave": lambda f, s, *_, **__: f(s, 0.001)},
+    "forks_lose_their_place": {f"{JOB}.ledger.Ledger.resume": resume_a_fork_anew},
     "disagrees": {"ringsum.torch.exchange.Exchange.set_gradients": one_worker_rounds_up},
     "loses_scheduler": {f"{JOB}.state.load_into": load_skips_the_scheduler},
     "seeds_by_worker": {

@@ -1,5 +1,6 @@
 """What can be done to the site of a job: to etcd, and to disks that are small enough to fill."""
 
+import json
 import shutil
 import signal
 import time
@@ -73,6 +74,25 @@ def lose_etcd(world, victim, dice):
     yield from etcd.insist(MEMBERS, "endpoint", "health")
 
 
+@alone_at("coordinator")
+def exhaust_quota(world, victim, dice):
+    """Another user fills etcd, which then refuses all writes until its operator has made room."""
+    etcd = world.etcd
+    for number in range(200):
+        if (yield from etcd.ask(MEMBERS, "put", f"/other/{number}", "x" * 120_000)) is None:
+            break
+    world.verdict.counts["etcd was full"] += "NOSPACE" in (
+        yield from etcd.insist(MEMBERS, "alarm", "list")
+    )
+    yield dice.uniform(2, 10)
+    said = yield from etcd.insist(MEMBERS, "del", "--prefix", "/other/", "--write-out=json")
+    yield from etcd.ask(
+        MEMBERS, "compact", "--physical", str(json.loads(said)["header"]["revision"])
+    )
+    for words in ["defrag"], ["alarm", "disarm"]:
+        yield from etcd.insist(MEMBERS, *words)
+
+
 def freeze_members(world, victim, dice):
     frozen = [world.etcd.process[name] for name in dice.sample(MEMBERS, dice.choice([1, 1, 2, 3]))]
     for each in frozen:
@@ -121,6 +141,7 @@ OF_ETCD = {
     "etcd_kill_all": (partial(kill_members, 3), 4),
     "etcd_replace": (replace_member, 6),
     "etcd_lost": (lose_etcd, 8),
+    "etcd_full": (exhaust_quota, 3),
     "etcd_freeze": (freeze_members, 8),
     "etcd_cut": (cut_members, 18),
 }

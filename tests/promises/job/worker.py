@@ -47,7 +47,7 @@ def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
     usual(ring, *arguments, **options)
     me.ring = ring
     who = json.loads(os.environ["CHECK_WHO"])  # A warm spare has had no name until now.
-    os.environ["CHECK_WHO"] = json.dumps({"name": ring.name} | who)
+    os.environ["CHECK_WHO"] = json.dumps(who | {"name": who["name"] or ring.name})
 
 
 def note_upset(machine, exchange, outcome, notes, crew, usual=Machine.apply, **how):

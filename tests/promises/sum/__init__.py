@@ -55,8 +55,8 @@ def draw(seed):
     )
 
 
-def run(seed, case, folder, verdict):
-    job = world.World(folder, vars(case))
+def run(seed, case, folder, verdict, kind=world.World):
+    job = kind(folder, vars(case))
     job.run(case.seconds, case.faults or world.GENTLE + world.SILENCING + world.OTHERS)
     (folder / "world.record").write_bytes(b"".join(map(pickle.dumps, job.events)))
     for process in job.process.values():

@@ -146,7 +146,8 @@ def circumstances():
 
 
 def update(turn):
-    me.is_flipped = False
+    # A late worker's state is not compared, so it may apply that step with its bit still flipped.
+    me.is_flipped = me.is_flipped and os.environ["RINGSUM_NAME"] not in job.members
     note(
         "update",
         (residual() or {}) | circumstances(),
@@ -163,7 +164,7 @@ def update(turn):
     weight = recipe.model["net"].last.weight.detach()
     if flips := traps.take("flip"):
         (weight.to_local() if is_sharded else weight).numpy().view("i4")[0, 0] ^= 1 << 22
-    me.is_flipped = any(replica.gathered(flips))
+    me.is_flipped |= any(replica.gathered(flips))
 
 
 def judge(totals):

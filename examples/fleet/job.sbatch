@@ -17,15 +17,16 @@ agent() {
   # If the first node has died, this script has died with it, so the other nodes do its work.
   [ $code = 75 ] && nodes=$(squeue -h -j "$task" -t RUNNING -o %N) && [ "$nodes" ] &&
     ! scontrol show hostnames "$nodes" | grep -qxF "$first_node" && conclude
-  return $code
+  return $((code == 137 ? 1 : code))  # So 137 means that the task itself was killed.
 }
 
 conclude() {
   ringsum hosts --result
   code=$?
-  [ $code = 75 ] && scontrol requeue "$task"
+  # When a node reboots, srun may kill all the tasks, and leave no result.
+  [[ $code = 75 || $code = 1 && $1 = 137 ]] && scontrol requeue "$task"
   return $code
 }
 
 # srun fails for any host that was lost on the way, so ask how the job itself has ended.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c agent || conclude
+srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c agent || conclude $?

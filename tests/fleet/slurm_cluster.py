@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 
 from support import until
 
@@ -33,7 +34,7 @@ MUNGE += "--seed-file=/run/munge/seed; "
 
 class Slurm:
     def __init__(self, room):
-        self._head, etc = room.head, room.etc
+        self._room, self._head, etc = room, room.head, room.etc
         (etc / "slurm.conf").write_text(CONFIGURATION.format(etc=etc, nodes=",".join(room.nodes)))
         (etc / "munge.key").touch(0o600)
         (etc / "munge.key").write_bytes(os.urandom(128))
@@ -49,6 +50,19 @@ class Slurm:
             return idle.split() == room.nodes
 
         until(is_up)
+
+    def reboot(self, name):
+        """It loses power, and is back before Slurm has marked it down."""
+        room = self._room
+        # With this setting, which clouds use, Slurm does not take the node out of its jobs.
+        with (room.etc / "slurm.conf").open("a") as configuration:
+            configuration.write("ReturnToService=2\n")
+        room.head.run("scontrol reconfigure")
+        room.machines[name].die()
+        with room.network.hosts[name].namespace.entered():
+            subprocess.run(["ss", "--kill", "state", "all"], capture_output=True, check=True)
+        room.network.heal()
+        room.switch_on(name).start(MUNGE.format(etc=room.etc) + "exec slurmd -D -b", "slurmd")
 
     def job(self, number):
         return dict(re.findall(r"(\w+)=(\S*)", self._head.run(f"scontrol show job {number}")))

@@ -40,6 +40,9 @@ class Submitted(Training):
         time.sleep(seconds)
         hold.unlink()
 
+    def reboot(self, host):
+        self._slurm.reboot(host)
+
     def await_a_requeue(self):
         self.until(lambda: self._slurm.job(self.id)["Restarts"] != "0")
 
@@ -119,6 +122,15 @@ def test_the_spare_takes_the_place_of_a_dead_node(job):
     job.room.machines[host].die()
     job.crew(without=[host])
     job.finish()
+
+
+@long
+@only_job
+def test_a_job_is_requeued_when_a_node_reboots_and_srun_kills_all_its_tasks(job):
+    job.reboot(not_the_first(crew := job.crew()))
+    job.await_a_requeue()
+    job.crew(after=crew.values())
+    job.finish(requeues=1)
 
 
 @long

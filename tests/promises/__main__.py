@@ -23,11 +23,12 @@ def parse():
     commands = parser.add_subparsers(dest="command", required=True)
     mixed = commands.add_parser("campaign", help="runs of every kind, with fresh seeds")
     mixed.add_argument("--seconds", type=float, default=600, help="after which no run begins")
-    mixed.add_argument("--kinds", nargs="+", choices=campaign.SHARES, default=[*campaign.SHARES])
-    mixed.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**9))
+    once = commands.add_parser("once", help="one run of each kind, with fresh seeds")
+    for each in mixed, once:
+        each.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**9))
     plants = commands.add_parser("plants", help="shows that the checks can fail")
-    plants.add_argument("--kinds", nargs="+", choices=campaign.SHARES, default=[*campaign.SHARES])
-    for each in mixed, plants:
+    for each in mixed, once, plants:
+        each.add_argument("--kinds", nargs="+", choices=campaign.SHARES, default=[*campaign.SHARES])
         each.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
         each.add_argument("--keep", type=Path, default=HERE.parents[1] / "build" / "promises")
     one = commands.add_parser("run", help="one run, whose folder is kept")
@@ -35,7 +36,7 @@ def parse():
     one.add_argument("--seed", type=int, default=0)
     one.add_argument("--folder", type=Path)
     one.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    for each in mixed, one:
+    for each in mixed, once, one:
         each.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 

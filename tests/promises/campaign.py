@@ -10,7 +10,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count
+from itertools import count, takewhile
 from pathlib import Path
 from threading import Lock
 
@@ -40,17 +40,30 @@ def run(kind, seed, settings, keep):
 
 
 def campaign(arguments):
-    deadline, seeds, lock = time.time() + arguments.seconds, count(arguments.seed), Lock()
+    deadline, seeds = time.time() + arguments.seconds, count(arguments.seed)
     turns = [kind for kind in arguments.kinds for _ in range(SHARES[kind])]
     random.Random(arguments.seed).shuffle(turns)
-    verdicts = []
+    runs = ((turns[seed % len(turns)], seed) for seed in seeds)
+    return play(takewhile(lambda _: time.time() < deadline, runs), arguments)
+
+
+def once(arguments):
+    """The slowest come first. Four seeds in a row have all four frameworks."""
+    kinds = sorted(arguments.kinds, key=lambda kind: kind not in ("slurm", "agents"))
+    turns = [kind for kind in kinds for _ in range(4 if kind == "frameworks" else 1)]
+    return play(zip(turns, count(arguments.seed)), arguments)
+
+
+def play(runs, arguments):
+    verdicts, lock = [], Lock()
     print(f"Seeds from {arguments.seed} on. Failing runs are kept in {arguments.keep}.", flush=True)
 
     def work(_):
-        while time.time() < deadline:
+        while True:
             with lock:
-                seed = next(seeds)
-            verdict = run(turns[seed % len(turns)], seed, arguments.set, arguments.keep.resolve())
+                if not (turn := next(runs, None)):
+                    return
+            verdict = run(*turn, arguments.set, arguments.keep.resolve())
             with lock, open(arguments.keep / "verdicts.jsonl", "a") as file:
                 verdicts.append(verdict)
                 print(json.dumps(verdict, default=str), file=file)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import digests, launch, runs
 from .prepared import Prepared
-from .runs import ARMS, COMPRESSED, SEEDS, STUDIES, Run
+from .runs import ARMS, COMPRESSED, SEEDS, STUDIES, TRUE_MOMENT, Run
 from .table import table
 
 
@@ -22,7 +22,7 @@ def main() -> None:
     study = replace(
         study, rate=options.rate or study.rate, steps=options.steps or study.steps, corpus=corpus
     )
-    compressed = replace(study, codec=codec, tuning=options.tuning)
+    compressed = replace(study, codec=codec, tuning=options.tuning, compression=options.compression)
     wanted = [
         replace(compressed if arm == COMPRESSED else study, seed=seed, arm=arm)
         for seed in options.seeds
@@ -50,11 +50,12 @@ def main() -> None:
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=f"python -m {__package__}", description=__doc__)
     parser.add_argument("study", choices=STUDIES)
-    parser.add_argument("--arms", nargs="+", choices=ARMS, default=ARMS)
+    parser.add_argument("--arms", nargs="+", choices=(*ARMS, TRUE_MOMENT), default=ARMS)
     parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument("--rate", type=float, help="instead of the study's own")
     parser.add_argument("--steps", type=int, help="the same")
     parser.add_argument("--tuning", default="", help="the codec's settings, such as shrink=0")
+    parser.add_argument("--compression", type=float, default=16, help="for the arm `16x`")
     parser.add_argument(
         "--minutes", type=float, help="end by then, and drop the runs under way; 0 only reports"
     )

@@ -5,6 +5,8 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 FLOAT32, FILTERED, COMPRESSED = ARMS = ("float32", "filtered", "16x")
+TRUE_MOMENT = "true-moment"
+"""An arm that runs only when asked for: see `moments`."""
 # Rates were chosen on seeds below 100.
 SEEDS = (101, 102, 103, 104, 105)
 UTTERANCES_IN_A_STEP = 32
@@ -31,6 +33,8 @@ class Run:
     """A digest of the codec's behaviour, if the arm uses it."""
     tuning: str = ""
     """The codec's settings in that arm, as `key=value` with commas between them."""
+    compression: float = 16
+    """What that arm asks for."""
     revision: int = 1
     """Raise this with any other change that moves results: to the worker, or to `Job`'s update."""
 

@@ -50,6 +50,7 @@ class Verdict:
     saves: set[int] = field(default_factory=set)
     overall: float = 0
     """Of all bytes but the saves' float32 sums."""
+    with_saves: float = 0
     failures: list[str] = field(default_factory=list)
 
 
@@ -57,6 +58,7 @@ def judge(rounds: Iterable[Round], values: int) -> Verdict:
     """Each attempt at a step must reach 15x on each worker, and so must all steps with repeats.
 
     The rounds are of one launch. A late worker's bytes count with the next step that it waits for.
+    What a process sends before its first such step, or after its last, is not judged.
     """
     verdict, by_process, attempts = Verdict(), defaultdict(list), defaultdict(lambda: 1)
     for each in rounds:
@@ -66,7 +68,7 @@ def judge(rounds: Iterable[Round], values: int) -> Verdict:
     def float32(each: Round) -> float:
         return 2 * (each.members - 1) / each.members * 4 * values
 
-    all_plain = all_sent = 0.0
+    all_plain = all_sent = all_saved = 0.0
     for process, own in by_process.items():
         prompt = [at for at, each in enumerate(own) if each.is_prompt]
         for first, last in pairwise(prompt):
@@ -74,16 +76,16 @@ def judge(rounds: Iterable[Round], values: int) -> Verdict:
             steps = [each for each in span if each.has_gradients and not each.is_owed]
             saves = [each for each in span if each.is_owed]
             verdict.saves |= {each.number for each in saves}
-            sent = own[last].sent - own[first].sent - sum(map(float32, saves))
-            plain = sum(map(float32, steps))
+            plain, saved = sum(map(float32, steps)), sum(map(float32, saves))
+            sent = own[last].sent - own[first].sent - saved
             allowed = sum(attempts[it.number] * float32(it) for it in steps) / LEAST_COMPRESSION
-            if sent > allowed + (FRAMING - 1) * sum(map(float32, saves)):
+            if sent > allowed + (FRAMING - 1) * saved:
                 verdict.failures.append(f"{process} sent {sent:.0f} bytes up to round {number}")
             if len(steps) == 1 and not saves:
                 kind = verdict.once if attempts[number] == 1 else verdict.repeated
                 kind[number] = min(plain / sent, kind.get(number, float("inf")))
-            all_plain, all_sent = all_plain + plain, all_sent + sent
-    verdict.overall = all_plain / all_sent
+            all_plain, all_sent, all_saved = all_plain + plain, all_sent + sent, all_saved + saved
+    verdict.overall, verdict.with_saves = all_plain / all_sent, all_plain / (all_sent + all_saved)
     if verdict.overall < LEAST_COMPRESSION:
         verdict.failures.append(f"with their repeats, the steps had {verdict.overall:.1f}x")
     return verdict

@@ -86,7 +86,7 @@ def main() -> None:
         print(f"  {len(once)} steps took one attempt: median {np.median(once):.1f}x,", end=" ")
         print(f"least {min(once):.1f}x")
         print("  repeated steps:", {at: f"{it:.1f}x" for at, it in verdict.repeated.items()})
-        print("  float32 sums for exact saves:", len(verdict.saves))
+        print(f"  with the float32 sums of {len(verdict.saves)} saves: {verdict.with_saves:.1f}x")
     if failures := [failure for verdict in verdicts for failure in verdict.failures]:
         raise SystemExit(f"Too many bytes for {round_bytes.LEAST_COMPRESSION}x: {failures}")
     if (gap := 100 * (ours.held_out[-1][0] / exact.held_out[-1][0] - 1)) > MOST_GAP_PERCENT:

@@ -1,7 +1,7 @@
 """Lightning Fabric: `Fabric(strategy=RingsumStrategy())`."""
 
 from contextlib import AbstractContextManager, nullcontext
-from typing import Any, NoReturn
+from typing import Any
 
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
@@ -11,7 +11,6 @@ from ringsum import replicas
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
-from ringsum.torch.errors import Unsupported
 
 _LENT = (
     "steps",
@@ -52,7 +51,7 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         self.ringsum.states.append(self.model)
         # The model that Fabric returns looks names up in the script's module, past our wrapper.
         names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
-        names |= {"is_leader": self.model.is_leader, "step": _Step()}
+        names["is_leader"] = self.model.is_leader
         vars(module).update({k: each for k, each in names.items() if not hasattr(module, k)})
         return self.model, optimizers, *scheduler
 
@@ -112,17 +111,6 @@ class _Lent:
 
     def __reduce__(self) -> Any:
         return type(None), ()
-
-
-class _Step:
-    """A number cannot be lent, since it would change while the script held it."""
-
-    def _refuse(self, *_: object) -> NoReturn:
-        raise Unsupported("under Fabric, write fabric.strategy.model.step in place of model.step")
-
-    __bool__ = __index__ = __format__ = __str__ = __mod__ = __floordiv__ = __truediv__ = _refuse
-    __eq__ = __lt__ = __le__ = __gt__ = __ge__ = __add__ = __sub__ = __mul__ = __hash__ = _refuse
-    __reduce__ = _Lent.__reduce__
 
 
 def _is_resumable(state: Any) -> bool:

@@ -8,7 +8,6 @@ from typing import Annotated
 
 import typer
 
-from ringsum.core.errors import Error
 from ringsum.tools.cli import options
 
 _UNDECLARED = (
@@ -24,13 +23,13 @@ _UNREPEATABLE = (
 
 def drill(
     command: options.Command,
-    steps: Annotated[int, typer.Option(min=2, help="Stop each run after so many.")] = 100,
+    steps: Annotated[int, typer.Option(min=2, help="Steps in each run.")] = 100,
     workers: options.Workers = 2,
     processes: options.Processes = None,
     writable: Annotated[
         list[Path] | None,
         typer.Option(
-            exists=True, file_okay=False, help="Let the script write here, and throw that away."
+            exists=True, file_okay=False, help="A folder that it may write. The writes are undone."
         ),
     ] = None,
     ignore: Annotated[
@@ -48,11 +47,6 @@ def drill(
     """
     from ringsum.tools.drill import Trial, sandbox
 
-    if command[0].startswith("-"):
-        raise Error(
-            f"drill has no option {command[0]}. It runs a script that uses Job, in the current "
-            "folder, and resumes it by itself; see --help"
-        )
     scratch = Path(tempfile.mkdtemp(prefix="drill-")).resolve()
     guard = [] if unconfined else sandbox(scratch, writable or ())
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", str(workers)]

@@ -5,6 +5,7 @@
 The workers are threads on loopback. Nothing is timed, so the machine may be busy.
 """
 
+import logging
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -43,4 +44,5 @@ def main(workers: int = 256, steps: int = 10, seed: int = 0) -> None:
 
 
 if __name__ == "__main__":
+    logging.disable(logging.WARNING)  # On a busy machine, each worker says whom it waits for.
     typer.run(main)

@@ -100,7 +100,7 @@ PLANTS += [
     ("frameworks", 1, "P8", f"{FRAMEWORK} plant=loses_a_save"),
     ("job", 0, "P3", f'{OWING} faults=["calm_pause"] plant=forgets_what_is_owed'),
     ("job", 0, "J28", f'{OWING} sizes=[4] faults=["shrink"] plant=hands_nothing_over'),
-    ("job", 0, "J27", f'{JOB} seconds=30 forks=true faults=["stall"] plant=forks_lose_their_place'),
+    ("job", 0, "J5", f'{JOB} seconds=30 forks=true faults=["stall"] plant=forks_lose_their_place'),
 ]
 SICK = f"{JOB} processes=[] sharded=[] micro_batches=[4]"
 PLANTS += [

@@ -102,7 +102,7 @@ class Cluster(Fleet):
         self.verdict.hold("J30", ending == ("COMPLETED", "0:0"), f"the job ends as {ending}")
 
     def strike(self, kind, is_delayed):
-        if kind in ("pause", "drain", "drain_now"):
+        if kind in ("pause", "drain", "drain_now", "terminate_agent"):
             self.may_end.add("76:0")
         yield from super().strike(kind, is_delayed)
 

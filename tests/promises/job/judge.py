@@ -291,12 +291,14 @@ def hand_overs(case, of, verdict):
     """Workers that leave a healthy job, with all the time that they want, lose no residual."""
     if "compression" not in case.settings or case.discards:
         return
+    ends = of["returned"] + [each for each in of["ended"] if each.code != LEFT]
     for fault in (each for each in of["healed"] if each.fault in GENTLE):
-        during = [e for kind in ("returned", "ended") for e in of[kind] if fault.began < e.t]
-        if all(getattr(each, "code", 0) == LEFT for each in during if each.t < fault.t):
-            lost = [each.text for each in of["aloud"] if fault.began < each.t < fault.t]
-            text = f"{fault.fault} at {fault.began:.0f} lost a residual: {lost[:1]}"
-            verdict.counts["calm hand-overs"] += verdict.hold("J28", not lost, text)
+        # The job's end cuts hand-overs short, so only its steps before that count.
+        end = min([fault.t, *(each.t for each in ends if each.t > fault.began)])
+        until = max((each.t for each in of["got"] if each.t < end), default=0)
+        lost = [each.text for each in of["aloud"] if fault.began < each.t < until]
+        text = f"{fault.fault} at {fault.began:.0f} lost a residual: {lost[:1]}"
+        verdict.counts["calm hand-overs"] += verdict.hold("J28", not lost, text)
 
 
 def even_steps(line, verdict):

@@ -112,6 +112,7 @@ class Nemesis:
             self.verdict.counts["restarts"] += 1
             if self.case.plant == "loses_a_save" and (saves := sorted(self.out.glob("step-*"))):
                 subprocess.run(["rm", "-r", *saves], check=True)
+                self.case.plant = None
 
     def strike(self, fault):
         """Returns whether it may end the run."""

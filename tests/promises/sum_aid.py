@@ -12,6 +12,8 @@ import sum as usual
 from sum import check, world
 
 ENDINGS = ["arrives", "arrives", "heals", "dies", "freezes", "crawls", "donor dies", "store dies"]
+ENDINGS += ["is cut too"]
+KNOWN = {"is cut too": "a ring with nobody to spare keeps a member that is cut from two others"}
 
 
 class World(world.World):
@@ -34,6 +36,7 @@ class World(world.World):
             self.busy[each].release()
 
         pairs = dice.choice([[(a, b), (b, a)], [(a, b)]])
+        pairs += [(a, aid), (aid, a)] * (ending == "is cut too")
         seconds = dice.uniform(3, 7) if ending == "heals" else 16
         (cut := threading.Thread(target=self.drop, args=(pairs, seconds))).start()
         began = time.time()
@@ -75,8 +78,8 @@ def run(seed, case, folder, verdict):
     times = sorted(each.t for each in audit.rounds.values())
     for each in audit.of["aided"]:
         verdict.counts[each.ending] += 1
-        since = {"arrives": max(each.back, each.began + 0.5), "heals": each.healed}.get(each.ending)
-        if since:
+        if each.ending in ("arrives", "heals", *KNOWN):
+            since = each.healed if each.ending == "heals" else max(each.back, each.began + 0.5)
             wait = next((at for at in times if at > since), time.time()) - since
             text = f"{wait:.1f} s without a step once the aid {each.ending}, at {since:.1f}"
-            verdict.hold("P35", wait < check.RECOVERY_SECONDS, text)
+            verdict.hold("P35", wait < check.RECOVERY_SECONDS, text, KNOWN.get(each.ending))

@@ -9,8 +9,9 @@ from typing import Annotated
 
 import typer
 
-from ringsum.checkpoints import Folder, forking
+from ringsum.checkpoints import Folder
 from ringsum.checkpoints.errors import Thinned
+from ringsum.checkpoints.folder import fork as copy_to
 from ringsum.checkpoints.stock import Stock
 from ringsum.core.errors import Error
 from ringsum.core.files import is_url, put_in_place
@@ -20,7 +21,7 @@ Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
 ]
 Which = Annotated[
-    str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
+    str | None, typer.Option("--step", "--tag", help="The checkpoint. By default the newest.")
 ]
 
 
@@ -45,7 +46,7 @@ def rollback(
     step: Annotated[str, typer.Argument(help="A checkpoint's step, tag or folder.")],
     location: Location,
     skip_batches: Annotated[
-        int, typer.Option(min=0, help="Pass over this many batches after it, of all workers.")
+        int, typer.Option(min=0, help="Skip this many batches after that step, over all workers.")
     ] = 0,
 ) -> None:
     """Have a stopped job's next launch resume from an earlier step: ringsum rollback 9000 exp
@@ -63,7 +64,7 @@ def fork(
     step: Which = None,
 ) -> None:
     """Start a new job from a checkpoint's state and place in the data: ringsum fork exp exp2"""
-    copy = forking.fork(Folder(location), step, Folder(new))
+    copy = copy_to(Folder(location), step, Folder(new))
     typer.echo(f"A launch in {new} will go on from step {copy.step} of {location}.")
 
 

@@ -1,0 +1,140 @@
+"""The last release's examples, snippets and commands, on today's code."""
+
+import json
+import re
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import pytest
+import torch
+from releases import LAST, RINGSUM, ROOT, SCRIPTS, environment, run, source
+
+pytestmark = pytest.mark.long
+BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
+# The other guides' blocks are fragments, or need a fleet.
+GUIDES = ["checkpoints", "collectives", "data", "interface", "job", "pytorch", "replicas"]
+CHANGELOG = (ROOT / "CHANGELOG.md").read_text()
+
+
+@pytest.fixture
+def shell(tmp_path):
+    """Runs a command beside the old examples, and returns what it printed."""
+    (tmp_path / "examples").symlink_to(source(LAST) / "examples")
+
+    def succeed(command):
+        ended = run(None, tmp_path, "bash", "-euo", "pipefail", "-c", command)
+        assert ended.returncode == 0, f"{command}\n{ended.stdout}"
+        return ended.stdout
+
+    return succeed
+
+
+def blocks(document):
+    found = BLOCK.findall((source(LAST) / document).read_text())
+    return [(kind, code) for excuse, kind, code in found if not excuse and kind in ("python", "sh")]
+
+
+@pytest.mark.parametrize("document", ["README.md", *(f"docs/{name}.md" for name in GUIDES)])
+def test_a_guides_snippets_run(document, shell, tmp_path):
+    for language, code in blocks(document):
+        if language == "sh":
+            shell(code)
+        elif "import" in code:
+            (tmp_path / "train.py").write_text(code)
+            shell("rm -rf exp *.pt; ringsum run -n 2 -- python train.py; rm -rf exp *.pt")
+
+
+def test_the_changelog_names_each_documented_name_that_is_gone(tmp_path):
+    old, new = (
+        run(each, tmp_path, sys.executable, SCRIPTS / "interface.py") for each in (LAST, None)
+    )
+    assert old.returncode == new.returncode == 0, old.stdout + new.stdout
+    guides = "".join(path.read_text() for path in (source(LAST) / "docs").glob("*.md"))
+    upgrading = CHANGELOG[: CHANGELOG.index(f"({LAST})")]
+
+    def is_in(text, line):
+        return re.search(rf"`[^`\n]*(?<!\w){re.escape(line.split()[-1])}(?![a-z_])", text)
+
+    gone = {*old.stdout.splitlines()} - {*new.stdout.splitlines()}
+    gone = sorted(line for line in gone if line.startswith("ringsum"))
+    print(*gone, sep="\n")
+    documented = [line for line in gone if line.startswith("ringsum ") or is_in(guides, line)]
+    assert not [line for line in documented if not is_in(upgrading, line)]
+
+
+@pytest.mark.parametrize(
+    "name", ["accelerate", "fabric", "lightning", "speechbrain", "transformers"]
+)
+def test_a_frameworks_example_runs(name, shell):
+    script = f"examples/frameworks/with_{name}.py --epochs 1 --recordings 48"
+    shell(f"ringsum run -n 2 --restarts 1 -- python {script}")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "ringsum run -n 2 -- python examples/frameworks/with_jax.py --steps 50",
+        "ringsum run -n 2 --restarts 1 -- python examples/speech/train.py --batches 20",
+        "ringsum run -n 2 -- python examples/recipe/finetune_whisper.py --epochs 0",
+        "python examples/demo.py",
+        "ringsum bench -n 2 --values 1e6 --warmup 4 --steps 7",
+        "ringsum plan -n 256 --values 1.2e9 --rate 10gbit",
+        "ringsum plan -n 512 --values 7e9 --rate 25gbit --processes 8 --sharded",
+    ],
+)
+def test_an_example_or_command_runs(command, shell):
+    shell(command)
+
+
+def test_the_recipe_runs(shell):
+    shell("python examples/recipe/prepare.py build/recipe/data --every=40")
+    shell("ringsum run -n 2 --restarts 3 -- python examples/recipe/train.py --num-epochs=2")
+    shell("python examples/recipe/decode.py build/recipe/exp --epochs=1")
+
+
+def test_the_commands_for_a_jobs_folder_work(shell, tmp_path):
+    (tmp_path / "train.py").write_text(blocks("docs/job.md")[0][1])
+    shell("ringsum drill -- python train.py")
+    shell("ringsum run -n 2 -- python train.py; ringsum checkpoints exp")
+    shell("ringsum export exp model.safetensors; ringsum export exp b.pt --tag best --part model")
+    torch.nn.Linear(16, 4).load_state_dict(torch.load(tmp_path / "b.pt"))
+    shell("ringsum report exp --last 12h; ringsum report exp --text; ringsum report exp --json")
+    shell("ringsum rollback 100 exp --skip-batches 5; ringsum run -n 2 -- python train.py")
+
+
+def test_the_fleet_guides_commands_work(shell, tmp_path, monkeypatch):
+    script = blocks("README.md")[0][1]
+    (tmp_path / "train.py").write_text(script.replace("epochs=10", "epochs=100_000"))
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    store = f"--coordinator ringsum://{address}"
+    monkeypatch.setenv("RINGSUM_COORDINATOR", f"ringsum://{address}")
+    monkeypatch.setenv("RINGSUM_SECRET", "0123456789abcdef" * 4)
+    monkeypatch.setenv("RINGSUM_JOB", "speech")
+    with ExitStack() as stack:
+
+        def start(words):
+            options = {"cwd": tmp_path, "env": environment(None)}
+            process = stack.enter_context(subprocess.Popen([*RINGSUM, *words.split()], **options))
+            stack.callback(process.terminate)
+            return process
+
+        def agents(words):
+            return [start(f"run --hosts 2 --host n{host} {words}") for host in (1, 2)]
+
+        start(f"coordinator --listen {address}")
+        doctors = agents("--restarts 0 -- ringsum doctor --values 1e6 --rehearse")
+        assert [each.wait() for each in doctors] == [0, 0]
+        for _ in "launch", "resume":
+            saves = len([*tmp_path.glob("exp/step-*")])
+            hosts = agents("-- python train.py")
+            while len([*tmp_path.glob("exp/step-*")]) == saves:
+                assert all(each.poll() is None for each in hosts)
+                time.sleep(0.1)
+            assert json.loads(shell(f"ringsum status {store} --json"))
+            shell(f"for order in status hosts save pause; do ringsum $order {store}; done")
+            assert [each.wait() for each in hosts] == [75, 75]
+        shell("ringsum report exp")

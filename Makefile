@@ -235,6 +235,13 @@ uneven: build
 framework-sweep: everything
 	FRAMEWORK_SWEEP=1 $(PYTHON) -m pytest -n $(TEST_JOBS) tests/integrations/test_signal_sweep.py
 
+# Builds the earlier releases, and runs their programs and checkpoints on this one. It needs the
+# repository's history, and about an hour of one core. What they stored stays in build/releases.
+.PHONY: upgrades
+upgrades: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal --timeout 1800 -m long tests/upgrades
+
 # The integrations' tests, on the oldest release of each framework. `TESTS=lightning` picks some.
 # SpeechBrain 1.0 cannot be imported beside torchaudio 2.9 or later, so its check of that is cut out.
 oldest-frameworks: everything

@@ -11,6 +11,7 @@ from contextlib import ExitStack
 import pytest
 import torch
 from releases import LAST, RINGSUM, ROOT, SCRIPTS, environment, run, source
+from safetensors.torch import load_file, load_model
 
 pytestmark = pytest.mark.long
 BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
@@ -53,16 +54,17 @@ def test_the_changelog_names_each_documented_name_that_is_gone(tmp_path):
     )
     assert old.returncode == new.returncode == 0, old.stdout + new.stdout
     guides = "".join(path.read_text() for path in (source(LAST) / "docs").glob("*.md"))
-    upgrading = CHANGELOG[: CHANGELOG.index(f"({LAST})")]
+    upgrading = CHANGELOG[: CHANGELOG.index("## 0.2.0")]
 
-    def is_in(text, line):
-        return re.search(rf"`[^`\n]*(?<!\w){re.escape(line.split()[-1])}(?![a-z_])", text)
+    def is_in(text, word):
+        code = " ".join(re.findall(r"`+([^`]+)`+", text))
+        return re.search(rf"(?<!\w){re.escape(word)}(?![a-z_])", code)
 
     gone = {*old.stdout.splitlines()} - {*new.stdout.splitlines()}
-    gone = sorted(line for line in gone if line.startswith("ringsum"))
+    gone = sorted(line.split()[1:] for line in gone if line.startswith("ringsum"))
     print(*gone, sep="\n")
-    documented = [line for line in gone if line.startswith("ringsum ") or is_in(guides, line)]
-    assert not [line for line in documented if not is_in(upgrading, line)]
+    documented = [x for x in gone if x[-1].startswith("-") or all(is_in(guides, y) for y in x)]
+    assert documented and not [each for each in documented if not is_in(upgrading, each[-1])]
 
 
 @pytest.mark.parametrize(
@@ -78,8 +80,6 @@ def test_a_frameworks_example_runs(name, shell):
     [
         "ringsum run -n 2 -- python examples/frameworks/with_jax.py --steps 50",
         "ringsum run -n 2 --restarts 1 -- python examples/speech/train.py --batches 20",
-        "ringsum run -n 2 -- python examples/recipe/finetune_whisper.py --epochs 0",
-        "python examples/demo.py",
         "ringsum bench -n 2 --values 1e6 --warmup 4 --steps 7",
         "ringsum plan -n 256 --values 1.2e9 --rate 10gbit",
         "ringsum plan -n 512 --values 7e9 --rate 25gbit --processes 8 --sharded",
@@ -89,10 +89,37 @@ def test_an_example_or_command_runs(command, shell):
     shell(command)
 
 
-def test_the_recipe_runs(shell):
-    shell("python examples/recipe/prepare.py build/recipe/data --every=40")
-    shell("ringsum run -n 2 --restarts 3 -- python examples/recipe/train.py --num-epochs=2")
+def test_the_recipe_goes_on_from_its_old_folder(shell, tmp_path):
+    shell("python examples/recipe/prepare.py build/recipe/data --every=12")
+    train = "run -n 2 --restarts 3 -- python examples/recipe/train.py --num-epochs"
+    assert run(LAST, tmp_path, *RINGSUM, *train.split(), 1).returncode == 0
+    shell(f"ringsum {train} 2")
     shell("python examples/recipe/decode.py build/recipe/exp --epochs=1")
+
+
+def test_the_whisper_example_goes_on_from_its_old_pause(shell, tmp_path):
+    words = "run -n 2 -- python examples/recipe/finetune_whisper.py --epochs 1"
+    options = {"cwd": tmp_path, "env": environment(LAST), "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*RINGSUM, *words.split()], **options) as job:
+        assert any("step 0:" in line for line in job.stdout)
+        job.terminate()
+        job.communicate()
+    assert job.returncode == 75
+    printed = shell(f"ringsum {words}")
+    assert "step 0:" not in printed and "%, then " in printed
+
+
+def test_an_export_with_tied_weights_says_how_to_load_it(shell, tmp_path):
+    tie = "model.again = torch.nn.Linear(256, 256)\nmodel.again.weight = model.weight\n"
+    script = blocks("README.md")[0][1].replace("optimizer = ", f"{tie}optimizer = ")
+    assert run(LAST, tmp_path, sys.executable, "-c", script).returncode == 0
+    assert "safetensors.torch.load_model" in shell("ringsum export exp model.safetensors")
+    assert run(LAST, tmp_path, *RINGSUM, "export", "exp", "old.safetensors").returncode == 0
+    model = torch.nn.Linear(256, 256)
+    model.again = torch.nn.Linear(256, 256)
+    model.again.weight = model.weight
+    load_model(model, tmp_path / "model.safetensors")
+    torch.testing.assert_close(model.state_dict(), load_file(tmp_path / "old.safetensors"))
 
 
 def test_the_commands_for_a_jobs_folder_work(shell, tmp_path):

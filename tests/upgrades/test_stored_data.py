@@ -80,7 +80,7 @@ def check_the_jobs_resume(folder, options, ending, *words):
 @pytest.mark.parametrize("release", [SECOND, LAST])
 @pytest.mark.parametrize("ending", ["pause", "kill"])
 @pytest.mark.parametrize(
-    "kind", ["tensors", "own", "version", "order", "durations", "stream", "read-ahead"]
+    "kind", ["tensors", "own", "version", "order", "records", "durations", "stream", "read-ahead"]
 )
 def test_a_job_resumes_on_fewer_workers_with_what_it_owes(release, ending, kind, tmp_path):
     copy_what_it_left(release, tmp_path, ["-n3"], "with_job.py", ending, kind, "plain", "exp")
@@ -110,6 +110,21 @@ def test_a_job_resumes_from_s3(release, ending, kind, tmp_path, s3_environment):
     with client_of(s3_environment):
         leave(release, tmp_path, ["-n2"], "with_job.py", *words)
         check_the_jobs_resume(tmp_path, ["-n3"], *words)
+
+
+@pytest.mark.parametrize("release", [SECOND, LAST])
+@pytest.mark.parametrize("kind", ["mix", "endless"])
+def test_a_stream_goes_on_as_under_its_own_release(release, kind, tmp_path):
+    words = "pause", kind, "plain", "exp"
+    for name in "ours", "theirs":
+        copy_what_it_left(release, tmp_path / name, ["-n3"], "with_job.py", *words)
+    ended = launch(None, tmp_path / "ours", ["-n1"], "with_job.py", *words)
+    assert ended.returncode == 0, ended.stdout
+    history(tmp_path / "ours", "pause")
+    again = sys.executable, SCRIPTS / "with_job.py", "again", *words
+    assert run(release, tmp_path / "theirs", *RINGSUM, "run", "-n1", "--", *again).returncode == 0
+    ours, theirs = updates(tmp_path / "ours", "new"), updates(tmp_path / "theirs", "again")
+    assert [x[0]["counted"] for x in ours.values()] == [x[0]["counted"] for x in theirs.values()]
 
 
 FRAMEWORKS = ["accelerate", "fabric", "lightning", "speechbrain", "transformers"]

@@ -20,7 +20,7 @@ def show(path, value, depth):
         return
     function = value.__init__ if inspect.isclass(value) else value
     if inspect.isfunction(function):
-        for parameter in inspect.signature(function).parameters:
+        for parameter in inspect.signature(function).parameters.keys() - {"self"}:
             print(*path, f"{parameter}=")
     if inspect.isclass(value) and depth:
         for name in {*dir(value), *getattr(value, "__dataclass_fields__", ())}:

@@ -46,12 +46,19 @@ def stream(shards, **options):
     return Stream(shards, read, key=lambda batch: batch[0].tolist(), **options)
 
 
+def endless(seed):
+    draws = random.Random(seed)
+    while True:
+        yield [torch.tensor(draws.sample(range(ITEMS), 3))]
+
+
 def upgraded(**step):
     return {} if witness.is_old else step
 
 
 numbers = TensorDataset(torch.arange(ITEMS))
 ids = upgraded(ids=[f"item {each}" for each in range(ITEMS)])
+records = [{"id": each, "path": f"{each}.wav"} for each in range(ITEMS)]
 durations = [1 + each * 7 % 10 for each in range(ITEMS)]
 data = {
     "tensors": lambda: Batches(numbers, 3),
@@ -59,6 +66,9 @@ data = {
     "version": lambda: Batches(Own(), 3, version="one", **ids),
     "order": lambda: Batches(numbers, order),
     "durations": lambda: Batches.by_duration(Own(), durations, 15.0, **ids),
+    "records": lambda: Batches(records, 3, lambda rows: [torch.tensor([x["id"] for x in rows])]),
+    "mix": lambda: Stream.mix({stream([0, 1, 2, 3, 4, 5]): 0.7, stream([6, 7]): 0.3}),
+    "endless": lambda: Stream.endless(endless),
     "stream": lambda: stream([*range(8)]),
     "read-ahead": lambda: stream([*range(8)], num_workers=1, **upgraded(min_items=24)),
 }[kind]()
@@ -82,7 +92,7 @@ job = Job(
 
 def loss(batch):
     counts = torch.zeros(EPOCHS, ITEMS, dtype=torch.int64)
-    counts[job.batch[0], batch[0]] = 1
+    counts[job.batch[0] % EPOCHS, batch[0]] = 1
     job.add(counts=counts)
     return model(VALUES[batch[0]]), len(batch[0])
 
@@ -105,5 +115,5 @@ def judge(totals):
 
 
 job.evaluate("valid", score, Batches(TensorDataset(torch.arange(20)), 4), then=judge, epochs=1)
-job.run(loss, data, epochs=EPOCHS, update=update)
-assert scores == [[*range(20)]] * EPOCHS, scores
+job.run(loss, data, update=update, **{"steps": 40} if kind == "endless" else {"epochs": EPOCHS})
+assert kind == "endless" or scores == [[*range(20)]] * EPOCHS, scores

@@ -1,6 +1,7 @@
-"""Records each update of a script, in `old-PID.jsonl` or `new-PID.jsonl`.
+"""Records each update of a script, in `AGE-PID.jsonl`.
 
-Every script here takes the words `old` or `new`, then `pause` or `kill`, and then its own.
+Every script here takes its age, then `pause` or `kill`, and then words of its own. The age is `old`
+for the first launch, `new` for today's resume, and `again` for a resume by the old release.
 """
 
 import hashlib
@@ -14,7 +15,7 @@ import torch
 from torch.optim import optimizer as optimizers
 
 age, ending, *words = sys.argv[1:]
-is_old = age == "old"
+is_old = age != "new"
 assert is_old == ("/releases/" in ringsum.__file__), ringsum.__file__
 ITEMS, EPOCHS, WIDTH = 192, 2, 64
 LAST_OLD_STEP = 10
@@ -50,7 +51,7 @@ def after(optimizer, *_):
     with open(f"{age}-{os.getpid()}.jsonl", "a") as file:
         print(json.dumps(pending | {"step": step, "after": digest(optimizer)}), file=file)
     pending["items"] = []
-    if is_old and step == LAST_OLD_STEP:
+    if age == "old" and step == LAST_OLD_STEP:
         os.kill(os.getpid(), signal.SIGTERM if ending == "pause" else signal.SIGKILL)
 
 

@@ -10,7 +10,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count
+from itertools import count, takewhile
 from pathlib import Path
 from threading import Lock
 
@@ -18,6 +18,8 @@ from plants import PLANTS
 
 SHARES = {"job": 6, "job_replicas": 3, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
 SHARES |= {"job_sick": 6, "sum_sick": 2, "wide": 1}
+SHARES |= {"job_etcd": 3, "job_full": 3, "job_meshes": 2, "agents": 2, "slurm": 1, "frameworks": 5}
+SHARES |= {"sum_aid": 2}
 LONGEST_RUN = 900
 
 
@@ -33,22 +35,35 @@ def run(kind, seed, settings, keep):
     verdict = dict(checks={}, counts={}, known=[], broken=[["-", "the checker failed"]], case={})
     with suppress(FileNotFoundError):
         verdict = json.loads((folder / "verdict.json").read_text())
-    variant = verdict["case"].get("script") or verdict["case"].get("scene") or ""
+    variant = next(filter(None, map(verdict["case"].get, ("script", "scene", "framework"))), "")
     return verdict | dict(name=f"{kind} {seed} {variant}".strip(), kind=kind, folder=folder)
 
 
 def campaign(arguments):
-    deadline, seeds, lock = time.time() + arguments.seconds, count(arguments.seed), Lock()
+    deadline, seeds = time.time() + arguments.seconds, count(arguments.seed)
     turns = [kind for kind in arguments.kinds for _ in range(SHARES[kind])]
     random.Random(arguments.seed).shuffle(turns)
-    verdicts = []
+    runs = ((turns[seed % len(turns)], seed) for seed in seeds)
+    return play(takewhile(lambda _: time.time() < deadline, runs), arguments)
+
+
+def once(arguments):
+    """The slowest come first. Four seeds in a row have all four frameworks."""
+    kinds = sorted(arguments.kinds, key=lambda kind: kind not in ("slurm", "agents"))
+    turns = [kind for kind in kinds for _ in range(4 if kind == "frameworks" else 1)]
+    return play(zip(turns, count(arguments.seed)), arguments)
+
+
+def play(runs, arguments):
+    verdicts, lock = [], Lock()
     print(f"Seeds from {arguments.seed} on. Failing runs are kept in {arguments.keep}.", flush=True)
 
     def work(_):
-        while time.time() < deadline:
+        while True:
             with lock:
-                seed = next(seeds)
-            verdict = run(turns[seed % len(turns)], seed, arguments.set, arguments.keep.resolve())
+                if not (turn := next(runs, None)):
+                    return
+            verdict = run(*turn, arguments.set, arguments.keep.resolve())
             with lock, open(arguments.keep / "verdicts.jsonl", "a") as file:
                 verdicts.append(verdict)
                 print(json.dumps(verdict, default=str), file=file)
@@ -78,7 +93,7 @@ def summarize(verdicts):
     failed = [verdict for verdict in verdicts if verdict["broken"]]
     breached = {p for p, _ in known} | {p for verdict in failed for p, _ in verdict["broken"]}
     promises = [f"P{number}" for number in range(1, 104)]
-    promises += [f"J{number}" for number in range(1, 25)]
+    promises += [f"J{number}" for number in range(1, 31)]
     print("\nWhat ran")
     for kind, totals in sorted(counts.items()):
         print(f"  {kind}:", ", ".join(f"{times} {what}" for what, times in totals.items()))

@@ -10,6 +10,7 @@ from rich.text import Text
 
 from ringsum.launch.variables import PER_HOST
 from ringsum.tools.cli import options
+from ringsum.tools.cli.local_jobs import Target
 from ringsum.tools.doctor import Grade
 
 _STYLES = {
@@ -21,10 +22,9 @@ _STYLES = {
 
 
 def doctor(
-    coordinator: options.Coordinator = None,
-    job: options.JobName = None,
+    target: Target,
     workers: Annotated[
-        int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
+        int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="The job's size.")
     ] = 1,
     values: Annotated[
         float | None, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")
@@ -37,7 +37,7 @@ def doctor(
     rehearse: Annotated[
         bool,
         typer.Option(
-            "--rehearse", help="Meet the other doctors and measure the links. Launch it as the job."
+            "--rehearse", help="Make a trial sum with the other hosts. Launch it as you do the job."
         ),
     ] = False,
 ) -> None:
@@ -47,9 +47,9 @@ def doctor(
     """
     from ringsum.tools.doctor import machine, network, rehearsal, residuals
 
-    if rehearse and coordinator is None:
+    if rehearse and target.coordinator is None:
         raise typer.BadParameter("a rehearsal needs one", param_hint="--coordinator")
-    observer = None if coordinator is None else options.observer(coordinator, job)
+    observer = None if target.coordinator is None else target.observer(looks_here=False)
     count = None if values is None else int(values)
     local = os.environ.get("LOCAL_WORLD_SIZE", "")
     per_host = max(1, int(local) // (processes or 1)) if local.isdigit() else 1

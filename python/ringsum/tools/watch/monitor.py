@@ -3,13 +3,10 @@
 import threading
 import time
 from collections import deque
-from dataclasses import asdict
-from typing import Any
 
-from ringsum.tools.watch.figures import FIGURES
+from ringsum.tools.watch.figures import FIGURES, median_of
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import Sample
-from ringsum.tools.watch.terminal import summary
 
 LOOK_EVERY_SECONDS = 1.0
 _POINTS_KEPT = 1800
@@ -29,7 +26,7 @@ class Monitor:
             self.status = status
             if status.ring and status.metrics:
                 fresh = self._take_fresh(status.metrics.recent)
-                point = {figure.field: figure.median(fresh) for figure in FIGURES}
+                point = {figure.field: median_of(fresh, figure.field) for figure in FIGURES}
                 self._points.append(
                     point | {"time": time.time(), "members": len(status.ring.members)}
                 )
@@ -43,22 +40,6 @@ class Monitor:
             self._plotted_step = fresh[-1].step
         return fresh
 
-    def page_data(self) -> dict[str, Any]:
+    def points(self) -> list[dict[str, float | None]]:
         with self._lock:
-            status, points = self.status, list(self._points)
-        plots = [{**asdict(figure), "now": figure.now(status)} for figure in FIGURES]
-        members = len(status.ring.members) if status.ring else None
-        plots.append(
-            {"field": "members", "label": "members", "unit": "", "now": members}
-            | {"meaning": "Workers in the ring"}
-        )
-        return {
-            "job": status.job,
-            "state": status.state,
-            "summary": summary(status),
-            "findings": [asdict(finding) for finding in status.findings],
-            # Pairs, since JavaScript would reorder an object's keys if they look like numbers.
-            "racks": [(rack, list(workers.items())) for rack, workers in status.racks().items()],
-            "plots": plots,
-            "points": points,
-        }
+            return list(self._points)

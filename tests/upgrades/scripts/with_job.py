@@ -114,6 +114,7 @@ def judge(totals):
     scores.append(totals["items"])
 
 
-job.evaluate("valid", score, Batches(TensorDataset(torch.arange(20)), 4), then=judge, epochs=1)
+if kind != "endless":
+    job.evaluate("valid", score, Batches(TensorDataset(torch.arange(20)), 4), then=judge, epochs=1)
 job.run(loss, data, update=update, **{"steps": 40} if kind == "endless" else {"epochs": EPOCHS})
 assert kind == "endless" or scores == [[*range(20)]] * EPOCHS, scores

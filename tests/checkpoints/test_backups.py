@@ -79,6 +79,14 @@ def test_two_copies_that_went_on_apart_and_were_synced_are_not_mixed(launch, loc
         (folder := Folder(location)).tensors(folder.find("best"))
 
 
+def test_a_search_that_fails_says_what_there_is_to_find(launch, location):
+    launch(1).start().save(3).save(4, tag="best").close()
+    with pytest.raises(Refused, match=r"no checkpoint 5\. It has steps 3, 4 \(best\)$"):
+        Folder(location).find(5)
+    with pytest.raises(Refused, match="the job's folder"):
+        Folder(f"{location}/{Folder(location).find(4).name}").find()
+
+
 def test_after_a_rollback_no_older_checkpoint_inherits_a_thinned_ones_tag(launch, location, caplog):
     launch(1, keep=1).start().save(1, 2, 3, tag="best").save(4).save(5, 6, tag="best").close()
     (folder := Folder(location)).rollback(4)

@@ -171,6 +171,11 @@ def test_a_scripts_own_error_is_shown_with_its_line_and_not_restarted(launch, pl
     assert is_broken(launch(variant(Script, at=at)), "AttributeError", "self.model.misspelt()")
 
 
+def test_a_loss_that_is_not_reduced_is_named_by_its_shape(launch):
+    script = variant(Script, loss=lambda *_: (torch.zeros(4, 300), 4))
+    assert is_broken(launch(script, 1), "It returned a tensor of shape (4, 300)")
+
+
 def test_a_job_whose_few_batches_all_fail_does_not_succeed_untrained(launch):
     script = variant(Script, loss=lambda *_: 1 / 0, data=lambda _: Batches(range(4), 4), epochs=1)
     assert is_broken(launch(script, 2), "ZeroDivisionError")

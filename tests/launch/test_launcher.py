@@ -253,6 +253,14 @@ def test_a_missing_program_is_named():
     assert "cannot start `no-such-program`" in done.stderr
 
 
+def test_a_script_in_place_of_a_program_is_told_to_name_python(tmp_path):
+    (tmp_path / "train.py").touch()
+    command = [*launcher("", "-n", "2")[:-3], "train.py"]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
+    assert done.returncode == 1
+    assert "Write `python train.py`" in done.stderr
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_nothing_outlives_a_launcher_that_is_signalled(number):
     script = 'trap "" TERM; sleep 600 & echo $RINGSUM_STATE_DIR $$ $!; wait'

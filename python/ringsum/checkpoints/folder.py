@@ -182,8 +182,8 @@ class Folder:
                 return each
         if not among:
             self.check_log(self.log.last())
-            raise Refused(f"{self.location} holds no checkpoint")
-        known = ", ".join(" ".join([str(each.step), *each.tags]) for each in among)
+            raise Refused(f"{self.location} holds no checkpoint. Is it the job's folder?")
+        known = ", ".join(" ".join([str(x.step), *(f"({t})" for t in x.tags)]) for x in among)
         raise Refused(f"{self.location} has no checkpoint {which}. It has steps {known}")
 
     def _before_any_skip(self, checkpoint: Checkpoint, known: Sequence[Checkpoint]) -> Checkpoint:

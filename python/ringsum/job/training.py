@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable, Mapping, Sized
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -525,14 +525,13 @@ def _total(losses: Mapping[BatchId, Tensor]) -> float:
 
 def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
     loss, weight = result if isinstance(result, tuple) and len(result) == 2 else (result, 1)
-    try:
+    with suppress(TypeError, ValueError, RuntimeError):
         if isinstance(loss, Tensor) and loss.numel() == 1 and 0 <= float(weight) < math.inf:
             return loss, float(weight)
-    except (TypeError, ValueError, RuntimeError):
-        pass
+    shape = tuple(loss.shape) if isinstance(loss, Tensor) and loss.numel() != 1 else None
     raise JobError(
         "loss(batch) must return a tensor of one value, or that and its weight, such as a number "
-        f"of frames. It returned {result!r:.200}"
+        f"of frames. It returned {f'a tensor of shape {shape}' if shape else repr(result):.200}"
     )
 
 

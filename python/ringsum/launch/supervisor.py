@@ -251,7 +251,8 @@ class Supervisor:
             )
         except OSError as error:
             os.close(lifeline)
-            raise Error(f"cannot start `{command[0]}`: {error.strerror}") from None
+            advice = f". Write `python {command[0]}`" if command[0].endswith(".py") else ""
+            raise Error(f"cannot start `{command[0]}`: {error.strerror}{advice}") from None
         else:
             fcntl.fcntl(far_end, fcntl.F_SETOWN, -popen.pid)
             fcntl.fcntl(far_end, fcntl.F_SETSIG, signal.SIGKILL)

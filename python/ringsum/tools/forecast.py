@@ -39,7 +39,7 @@ class FleetSpec:
     values: int = 0
     rate: float = 0.0
     """Bits a second on each worker's link."""
-    tensors: int = option(360, "In a gradient.", min=1)
+    tensors: int = option(360, "The model's tensors.", min=1)
     rack_size: int = option(16, "Workers in a rack.", min=1)
     oversubscription: float = option(1.0, "A rack's links together, over its uplink.", min=1)
     halls: int = option(1, "Halls, of equally many workers.", min=1)
@@ -48,7 +48,7 @@ class FleetSpec:
     line_round_trip: float = 0.0
     cores: float = 8.0
     """That each worker can spare."""
-    threads: int | None = option(None, "As join's. By default as on 16 cores or more.", min=1)
+    threads: int | None = option(None, "Codec threads. By default as on 16 cores or more.", min=1)
     slowness: float = option(1.0, "A core's time over that of a half-busy Zen 3 EPYC.", min=0)
     round_trip: float = 200e-6
     bits: int = 2

@@ -57,7 +57,7 @@ def _print_version(wanted: bool) -> None:
 @app.callback()
 def _common_options(
     version: Annotated[
-        bool, typer.Option("--version", callback=_print_version, help="Print it, and exit.")
+        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
     ] = False,
 ) -> None:
     pass

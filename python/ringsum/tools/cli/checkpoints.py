@@ -70,7 +70,7 @@ def fork(
 
 def export(
     location: Location,
-    output: Annotated[str, typer.Argument(help="A new file: .safetensors, or else torch.save's.")],
+    output: Annotated[str, typer.Argument(help="A new file: .safetensors, or for torch.load.")],
     step: Which = None,
     part: Annotated[
         str, typer.Option(help="A name in the job's state, or a module of it, as in ema/module.")

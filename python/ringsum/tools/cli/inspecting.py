@@ -16,7 +16,7 @@ from ringsum.tools.watch import Observer, Status
 
 def stacks(
     target: Target,
-    workers: Annotated[list[str] | None, typer.Argument(help="Show all threads of these.")] = None,
+    workers: Annotated[list[str] | None, typer.Argument(help="Show all of their threads.")] = None,
 ) -> None:
     """Print where each worker's script is. Those at the same place are named together."""
     _look(observer := target.observer(), workers or [])

@@ -75,7 +75,7 @@ Allowance = Annotated[
 ]
 StateBytes = Annotated[
     float | None,
-    typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
+    typer.Option(min=0, help="Size of model and optimizer. By default 12 a value, as for AdamW."),
 ]
 
 

@@ -27,7 +27,7 @@ def plan(
     line_round_trip_ms: Annotated[float, typer.Option(min=0, help="Between halls.")] = 0,
     cores: Annotated[
         float | None,
-        typer.Option(min=0.01, help="For each worker's sum. By default 8, or 4 for each process."),
+        typer.Option(min=0.01, help="Cores for each worker's sum. By default 8, or 4 a process."),
     ] = None,
     # Gains a forecast for this machine's cores: with all of them busy, that EPYC's slowness is
     # 1.4. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See

@@ -32,7 +32,7 @@ def report(
     ],
     output: Annotated[
         str | None,
-        typer.Option("--output", "-o", metavar="FILE", help="The page. [default: report.html]"),
+        typer.Option("--output", "-o", metavar="FILE", help="HTML file. [default: report.html]"),
     ] = None,
     as_text: Annotated[bool, typer.Option("--text", help="Only print it.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Only print it, as JSON.")] = False,

@@ -11,6 +11,7 @@ from statistics import median
 
 import numpy as np
 import torch
+from ringsum.job.data import Listing
 from ringsum.lab import Fleet
 from ringsum.torch import Batches, DataParallel, Job
 from torch import nn
@@ -64,7 +65,7 @@ def time_an_epochs_start() -> None:
     began = time.perf_counter()
     data = Batches.by_duration(range(UTTERANCES), seconds, 200.0)
     made = time.perf_counter()
-    next(iter(data.sources[0].units(0, 1, True)))
+    next(iter(data.sources[0].units(Listing(seed=0, epoch=1, is_training=True, items=None))))
     listed = time.perf_counter()
     print(f"buckets: made once in {made - began:.2f} s; an epoch starts in {listed - made:.3f} s")
 

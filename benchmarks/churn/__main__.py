@@ -51,7 +51,8 @@ def one_by_one(
         fleet.replace(gone)
         time.sleep(0.02)
     repeats = sum(step.attempts > 1 for step, _ in fleet.periods(began))
-    print("out after", *(f"{at - struck[name]:.2f}" for name, at in fleet.found_dead.items()))
+    delays = (at - struck[name] for name, at in fleet.found_dead.items())
+    print("out after", *(f"{each:.2f}" for each in delays if each >= 0))  # Or it was struck again.
     return f"{repeats} sums repeated, {returns(fleet, began)}, goodput {fleet.goodput(began):.1%}"
 
 

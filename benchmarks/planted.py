@@ -80,8 +80,8 @@ BUGS = {
     ),
     "a lost residual is not announced": Bug(
         "protocol/src/worker/watch.rs",
-        "self.write_offs.push_back(lost.clone());",
-        "if !IS_ON { self.write_offs.push_back(lost.clone()); }",
+        "self.write_offs.extend(news.iter().copied().cloned());",
+        "if !IS_ON { self.write_offs.extend(news.iter().copied().cloned()); }",
         "conservation",
     ),
     "a flush is announced, and the step is compressed": Bug(
@@ -150,12 +150,12 @@ BUGS = {
     ),
     "an absent gradient drains its residual": Bug(
         "codec/src/encode.rs",
-        "job.gradients[run.tensor - first_tensor]);",
-        "job.gradients[run.tensor - first_tensor]);"
+        "self.fates[run.tensor]);",
+        "self.fates[run.tensor]);"
         "let tiny = vec![1e-12_f32; usize::from(IS_ON) * layout.tensor_values(run.tensor).len()];"
         "let bytes = bytemuck::cast_slice(&tiny);"
         "let is_planted = tiny.len() > 1;"  # The load's scalars would stop it, or roll it back.
-        "let tensor = tensor.or(is_planted.then_some(Source { bytes, ..Source::ABSENT }));",
+        "let tensor = tensor.or(is_planted.then_some(Source { bytes, ..Source::ZEROS }));",
         "absent gradients wait",
         "intruder intruder intruder",
         LOOPBACK,

@@ -25,6 +25,10 @@ def plant(name):
             setattr(owner, method, lambda *a, f=usual, change=change, **k: change(f, *a, **k))
 
 
+def count_the_undrawn(f, ledger, seats, taken, *others):
+    return f(ledger, seats, taken * 0 + taken.max(initial=0), *others)
+
+
 def one_worker_rounds_up(f, exchange, gradients):
     factor = 1 + 2**-22 * (os.environ["RINGSUM_NAME"] == "w1")
     f(exchange, {parameter: each * factor for parameter, each in gradients.items()})
@@ -152,8 +156,8 @@ PLANTS = {
     },
     "loads_another_shard": {f"{JOB}.replica.state.ShardedState.prepare": load_another_shard},
     "keeps_a_spike": {"ringsum.torch.exchange.join": lambda f, *a, tuning, **k: f(*a, **k)},
-    "drops_a_half": {f"{JOB}.halves.Halves.join": lambda f, s: s.clear()},
-    "counts_the_undrawn": {f"{JOB}.ledger.Ledger._most": lambda f, s: f(s) * 0 + s._draws},
+    "drops_a_half": {f"{JOB}.halves.Halves.join": lambda f, s, *_: s.clear()},
+    "counts_the_undrawn": {f"{JOB}.ledger.Ledger.count": count_the_undrawn},
     "loses_residuals": {
         f"{JOB}.training.Training._update": lose_residuals,
         "ringsum.Ring.write_offs": lambda ring: [],

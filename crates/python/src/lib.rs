@@ -56,6 +56,9 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;
     module.add_function(wrap_pyfunction!(shares::memory_file, module)?)?;
     module.add_function(wrap_pyfunction!(signals::uninterrupted, module)?)?;
+    module.add_function(wrap_pyfunction!(stacks::serve_stacks, module)?)?;
+    module.add_function(wrap_pyfunction!(stacks::join_stacks, module)?)?;
+    module.add_function(wrap_pyfunction!(stacks::replica_stacks, module)?)?;
     module.add_class::<shares::Shares>()?;
     module.add_class::<collector::Bucket>()?;
     module.add_class::<collector::Collector>()?;

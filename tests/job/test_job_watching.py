@@ -3,16 +3,21 @@
 import ctypes
 import errno
 import json
+import os
 import re
+import subprocess
+import sys
 import time
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGSTOP, SIGTERM
 from types import SimpleNamespace
 
 import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
+from replica_crews import LAYOUTS, OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.core import storage
 from ringsum.core.errors import LOST
@@ -63,6 +68,59 @@ def test_a_hung_worker_shows_its_stack_when_asked_and_by_itself(launch, hang):
     assert ask(crew, "stacks", "w1").stdout.count("Thread 0x") > 1
     assert "no worker w7" in ask(crew, "stacks", "w7").stderr
     crew.wait_until_it_counts("w0")
+
+
+def hanging_replica(**options):
+    class Hanging(OnReplicas):
+        epochs = None
+
+        def loss(self, items):
+            if self.name == "w1.1" and self.job.step >= 3 and self.once("hang"):
+                print("it hangs now", flush=True)
+                holding_the_lock()
+            return super().loss(items)
+
+    return variant(Hanging, options={"save_every": None, **options})
+
+
+def test_stacks_show_each_process_of_a_replica(replicas):
+    crew = replicas(hanging_replica(), "sharded")
+    crew.wait_for(lambda: "it hangs now" in crew.output())
+    groups = re.split(r"(?m)^(w.*):$", ask(crew, "stacks").stdout)
+    pairs = zip(groups[1::2], groups[2::2], strict=True)
+    places = {name: text for names, text in pairs for name in names.split(", ")}
+    assert {*places} == {*crew.processes}
+    assert "in holding_the_lock" in places.pop("w1.1").splitlines()[1]
+    assert all("in main" in each and "holding_the_lock" not in each for each in places.values())
+
+
+def test_a_stopped_or_dead_process_hides_no_others_stacks():
+    serving = "from ringsum import _core; print(_core.serve_stacks(), flush=True); input()"
+    asking = (
+        "import sys, ringsum._core as c; c.join_stacks(sys.argv[1:]); print(c.replica_stacks())"
+    )
+    with ExitStack() as stack:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        starts = (subprocess.Popen([sys.executable, "-c", serving], **pipes) for _ in range(3))
+        stopped, dead, _ = servers = [*map(stack.enter_context, starts)]
+        for each in servers:
+            stack.callback(each.kill)
+        addresses = [each.stdout.readline().strip() for each in servers]
+        stopped.send_signal(SIGSTOP)
+        os.waitpid(stopped.pid, os.WUNTRACED)
+        dead.kill()
+        dead.wait()
+        said = subprocess.check_output([sys.executable, "-c", asking, *addresses], text=True)
+    texts = re.split(r"Process \d:\n", said)[1:]
+    assert ["No answer" in each for each in texts] == [True, True, False]
+    assert "in <module>" in texts[2]
+
+
+@LAYOUTS
+def test_a_replicas_hung_process_shows_its_stack_by_itself(replicas, layout):
+    crew = replicas(hanging_replica(step_timeout=20), layout)
+    assert crew.code("w1") == 1
+    assert "in holding_the_lock" in crew.output("w1").partition("Process 1:")[2]
 
 
 def test_asking_for_stacks_again_and_again_harms_no_worker(launch):

@@ -266,6 +266,7 @@ class Processes:
                 is_awaited = calls == waits[rank][0] and calls < max(self._calls)
                 waits[rank] = calls, waits[rank][1] + 1 if is_awaited else 0
                 if waits[rank][1] * _SECONDS_BETWEEN_LOOKS > hang and not self._is_closed:
+                    logger.error("%s: its threads are at:\n%s", self.name, _core.replica_stacks())
                     with suppress(psutil.Error):
                         process.kill()
                     self.exit(f"process {rank} has hung for {hang:g} s")
@@ -273,8 +274,9 @@ class Processes:
     def _connect(self, place: Place) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)
         with connection.Listener(address, "AF_UNIX", self.size, key) as listener:
-            found = place.gather((_machine(), os.getpid(), address, key), self.group)
-            places, pids, addresses, keys = zip(*found, strict=True)
+            own = _machine(), os.getpid(), address, key, _core.serve_stacks()
+            places, pids, addresses, keys, stacks = zip(*place.gather(own, self.group), strict=True)
+            _core.join_stacks(stacks)
             if len(set(places)) > 1:
                 raise Unsupported(
                     "a replica's processes share memory, so they must lie on one machine, in one "

@@ -1,6 +1,7 @@
 """`ringsum stacks` and `ringsum trace`: what a running job's workers are doing."""
 
 import json
+import re
 from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
@@ -26,8 +27,10 @@ def stacks(
     for name in sorted(workers or answers, key=by_number):
         answer = answers.get(name, {"Err": "its process has ended"})
         text = answer.get("Ok") or f"  No answer: {answer.get('Err')}\n"
-        # The main thread is the oldest, and so comes last.
-        groups[text if workers else text.rpartition("first):\n")[2]].append(name)
+        for rank, part in enumerate(filter(None, re.split(r"(?m)^Process \d+:\n", text))):
+            # The main thread is the oldest, and so comes last.
+            shown = part if workers else part.rpartition("first):\n")[2]
+            groups[shown].append(f"{name}.{rank}" if rank else name)
     for text, names in sorted(groups.items(), key=lambda group: len(group[1])):
         typer.echo(f"{some_of(names)}:\n{text}")
 

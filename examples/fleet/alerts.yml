@@ -82,3 +82,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.ringsum_job }} has used its last spare host"
+
+      # The others are silent then, since they have no figures.
+      - alert: RingsumNotWatched
+        expr: up == 0 and on (job, instance) count_over_time(ringsum_state[1d])
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "`ringsum status --serve` at {{ $labels.instance }} does not answer"

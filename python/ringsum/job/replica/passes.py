@@ -152,7 +152,7 @@ class Passes:
             raise JobError(
                 f"in a sharded model, one process came to {first}, and another to {second}. Every "
                 "batch must run the same layers in the same order, and use the same parameters. "
-                "Draw a choice such as LayerDrop's from job.step, or leave the model whole"
+                "Draw a choice such as LayerDrop's from job.step, and in a score decode last"
             )
         return next(iter(steps), None)
 

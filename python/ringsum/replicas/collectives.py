@@ -12,10 +12,7 @@ from ringsum.core.ring import Ring
 from ringsum.replicas.ring import LockstepRing
 from ringsum.replicas.writing import ReplicaWriter
 
-_COMBINE: dict[str, np.ufunc] = {
-    "sum": np.add,
-    "max": np.maximum,
-}
+_COMBINE: dict[str, np.ufunc] = {"sum": np.add, "max": np.maximum}
 Fold = tuple[str, str] | None
 Gathered = tuple[list[tuple[list[str], bytes]], bytes | None]
 

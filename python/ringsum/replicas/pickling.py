@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ringsum.torch import private
+from ringsum.replicas.shards import is_dtensor
 from ringsum.torch.errors import Unsupported
 
 _ATOMS = str, bytes, int, float, type(None), type, FunctionType
@@ -33,7 +33,7 @@ def sharded_tensors(state: Any, not_in: tuple[type, ...] = ()) -> list[Any]:
             by_tensor.append(value)
         else:
             stack += _parts(value)
-    return [value for _, value in seen.values() if _is_sharded(value)]
+    return [value for _, value in seen.values() if is_dtensor(value)]
 
 
 def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
@@ -41,7 +41,7 @@ def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
 
     class Pickler(pickle.Pickler):
         def reducer_override(self, value: Any) -> Any:
-            if not _is_sharded(value):
+            if not is_dtensor(value):
                 return NotImplemented
             if id(value) not in wholes:
                 raise Unsupported(
@@ -51,10 +51,6 @@ def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
             return wholes[id(value)].__reduce_ex__(_PROTOCOL)
 
     torch.save(state, path, pickle_module=SimpleNamespace(__name__="pickle", Pickler=Pickler))
-
-
-def _is_sharded(value: Any) -> bool:
-    return isinstance(value, Tensor) and private.local(value) is not value
 
 
 def _parts(value: Any) -> list[Any]:

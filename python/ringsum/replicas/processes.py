@@ -179,12 +179,6 @@ class Processes:
             os._exit(LOST)  # The first has the ring, which does so itself.
         self.close("failure" if hasattr(sys, "last_value") else "goodbye")
 
-    def disown(self) -> None:
-        """In a forked child, which would keep the sockets open after its parent's death."""
-        self._is_closed = True
-        for link in self._links.values():
-            link.close()
-
     def _arrive(self, digest: int) -> tuple[memoryview, int]:
         """None can be two calls ahead of another, so a mark stays until all have seen it."""
         self._calls[self.rank] = count = self._calls[self.rank] + 1
@@ -336,8 +330,11 @@ def _end_all() -> None:
 
 
 def _disown_all() -> None:
+    """In a forked child, which would keep the sockets open after its parent's death."""
     while _open:
-        _open.pop().disown()
+        (processes := _open.pop())._is_closed = True
+        for link in processes._links.values():
+            link.close()
 
 
 os.register_at_fork(after_in_child=_disown_all)

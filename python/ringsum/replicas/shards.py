@@ -12,7 +12,7 @@ from ringsum.torch import private
 
 
 def is_dtensor(tensor: object) -> bool:
-    return private.local(tensor) is not tensor
+    return isinstance(tensor, Tensor) and private.local(tensor) is not tensor
 
 
 def block_of(tensor: Any) -> blocks.Block:

@@ -71,7 +71,7 @@ class Replica:
         if lacking := [name for name, of in needs.items() if any(of) and not hasattr(of[0], name)]:
             raise JobError(
                 f"this PyTorch lacks {lacking[0]}(), so a sharded model could not go on after a "
-                "batch has failed. Upgrade it, or leave the model whole"
+                "batch has failed. Upgrade to 2.14 or later, or leave the model whole"
             )
         if loss_scale and self.is_sharded:
             raise JobError("loss_scale is for a whole model; with a sharded one, train in bfloat16")

@@ -39,7 +39,7 @@ Only the first process is in the ring, so only it can be asked. A process that h
 | Send `faulthandler`'s signal from the first process | It could read frames as they change, which can crash a healthy process. |
 | **Each process answers from a Rust thread, on a socket of its own** | Chosen. It reads its stacks as the first does, and answers only its own user. |
 
-One limit is left. The first process can wait for a *stopped* one's share of the codec, and then seems silent, so `stacks` shows nothing of that replica. A first form of the test met that in three runs of four.
+One limit is left. While a process is *stopped*, the first often answers nothing at all, probably as it waits for that one's share of the codec. We saw that in four runs of five. The replica ends after `heartbeat_timeout` then.
 
 ## The alerts and the dashboard
 

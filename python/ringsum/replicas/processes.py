@@ -179,12 +179,6 @@ class Processes:
             os._exit(LOST)  # The first has the ring, which does so itself.
         self.close("failure" if hasattr(sys, "last_value") else "goodbye")
 
-    def disown(self) -> None:
-        """In a forked child, which would keep the sockets open after its parent's death."""
-        self._is_closed = True
-        for link in self._links.values():
-            link.close()
-
     def _arrive(self, digest: int) -> tuple[memoryview, int]:
         """None can be two calls ahead of another, so a mark stays until all have seen it."""
         self._calls[self.rank] = count = self._calls[self.rank] + 1
@@ -266,6 +260,7 @@ class Processes:
                 is_awaited = calls == waits[rank][0] and calls < max(self._calls)
                 waits[rank] = calls, waits[rank][1] + 1 if is_awaited else 0
                 if waits[rank][1] * _SECONDS_BETWEEN_LOOKS > hang and not self._is_closed:
+                    logger.error("%s: its threads are at:\n%s", self.name, _core.replica_stacks())
                     with suppress(psutil.Error):
                         process.kill()
                     self.exit(f"process {rank} has hung for {hang:g} s")
@@ -273,8 +268,9 @@ class Processes:
     def _connect(self, place: Place) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)
         with connection.Listener(address, "AF_UNIX", self.size, key) as listener:
-            found = place.gather((_machine(), os.getpid(), address, key), self.group)
-            places, pids, addresses, keys = zip(*found, strict=True)
+            own = _machine(), os.getpid(), address, key, _core.serve_stacks()
+            places, pids, addresses, keys, stacks = zip(*place.gather(own, self.group), strict=True)
+            _core.join_stacks(stacks)
             if len(set(places)) > 1:
                 raise Unsupported(
                     "a replica's processes share memory, so they must lie on one machine, in one "
@@ -334,8 +330,11 @@ def _end_all() -> None:
 
 
 def _disown_all() -> None:
+    """In a forked child, which would keep the sockets open after its parent's death."""
     while _open:
-        _open.pop().disown()
+        (processes := _open.pop())._is_closed = True
+        for link in processes._links.values():
+            link.close()
 
 
 os.register_at_fork(after_in_child=_disown_all)

@@ -1,4 +1,4 @@
-"""Predicts a step's time from its plan and the fleet. docs/benchmarks.md checks it against runs.
+"""Predicts a step's time from its plan and the fleet. journal/the-forecast.md checks it.
 
 A step is a pipeline of the codec's threads, the network's threads and the wire. It runs a little
 behind the slowest of them, and takes longer than that by the time that a chunk is on its way.

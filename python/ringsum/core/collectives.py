@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ringsum.core.awaiting import Check, is_confirmable
 from ringsum.core.calls import Calls
-from ringsum.core.errors import SaveFailed, Unfinished
+from ringsum.core.errors import Error, SaveFailed, Unfinished
 from ringsum.core.ring import Ring
 from ringsum.core.saving import PathLike, Saved, Writer, local_path, local_paths
 
@@ -38,7 +38,9 @@ class Collectives:
         timeout: Seconds for which a call waits for a live worker, before that one counts as lost.
     """
 
-    def __init__(self, ring: Ring | Calls, *, timeout: float = TIMEOUT) -> None:
+    def __init__(self, ring: Ring | Calls | None = None, *, timeout: float = TIMEOUT) -> None:
+        if ring is None:
+            raise Error("call ring = ringsum.join(..., lockstep=True), and then Collectives(ring)")
         self.calls = ring if isinstance(ring, Calls) else Calls(ring)
         self.timeout = timeout
         self.name, self.members = self.calls.name, self.calls.names

@@ -170,7 +170,9 @@ def test_the_result_is_that_of_a_replay_and_nothing_is_left(hosts, kind, seed):
 
     ended = time.time()
     hosts.start(*NAMES[:3])
-    assert hosts.codes(*NAMES[:3]) == [0] * 3 and not trial.lines("started", ended)
+    assert hosts.codes(*NAMES[:3]) == [1] * 3 and not trial.lines("started", ended)
+    for name in NAMES[:3]:
+        assert "has already succeeded" in (hosts.folder / f"log-{name}").read_text()
     left = psutil.process_iter(["cwd", "cmdline"])
     assert not [each.info for each in left if each.info["cwd"] == str(hosts.folder)]
     for folder in scratch.folders():

@@ -26,7 +26,10 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
-| [a return over a full line](where-the-time-goes.md#a-return-that-stopped-the-ring-for-a-minute) | When 336 workers came back to a ring of 670 over a congested line between halls, views admitted joiners and evicted healthy members for 62 s, with no step | promise | new | **open**: Seen in one of four runs with that line, on busy machines. Two others evicted one to three healthy members. No fix was built; no test |
+| [a return over a full line](a-return-over-a-full-line.md) | When a third of the workers come back over a nearly full line between halls, the ring evicts healthy members and makes no step: for 62 s with 1,008 workers, and for over 98 s with 192 | promise | new | **open**: Reproduced on one machine. Holding admissions until a commit did not help; no test |
+| [a first member that two cannot reach](bugs/a-first-member-that-two-cannot-reach-stays.md) | With no worker to spare, a ring whose first member is cut from two others evicts those two in turn, and makes no step while the cut lasts | promise | new | **open**: No fix was built; xfail `a_ring_with_no_worker_to_spare_evicts_a_first_member_that_two_cannot_reach` |
+| [a recovery waits for two slow workers](bugs/a-recovery-waits-for-two-slow-workers.md) | After a death, the step can wait for a slow worker that the quorum does not need, which fails one seed of `make simulate` | promise | new | **open**: The guide states it. The simulator's seed 17179871317 shows it |
+| a pause between generations | `ringsum pause` exits with 1 and says that the job has ended, if it comes while agents restart a `Job`. The job trains on | promise | new | **open**: Seen once, after a drain and a resize in quick turn. A second pause should work, but was not tried; no test |
 | [roll calls leave spares idle](where-the-time-goes.md#a-real-day-of-1000-workers) | With 1,000 hosts that are often preempted, spares wait up to 64 s for a dead host's seat | promise | new | **partly**: `--grace` avoids it for hosts that are warned, and [a call now ends once answers stop](when-a-roll-call-ends.md), `tests/launch/test_roll_calls.py`. Left: that gain is shown only on a staged clock, and a benchmark on starved cores was slower |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **partly**: `one_probe_at_half_the_usual_rate_convicts_no_link_whatever_it_seems_to_have_carried`. Behind a slow uplink, `nor_if_the_flows_that_leave_its_rack_were_far_slower`. Left: [probes that overlap read low](archive/bugs/one-probe-at-half-convicts-a-healthy-link.md), and one reading in a flush is not traced; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
@@ -70,6 +73,10 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K94](reviews/changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
+| [K6](archive/bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **fixed** for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. **Impossible** for a lost machine or a load. **Stock** for a save that is not exact, and for the older residual of a discarded step: PowerSGD's hook loses both. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step`, `test_by_default_a_periodic_save_is_exact_if_a_thousand_steps_lie_between`, `tests/pytorch/test_stock_feedback.py` |
+| [K1](archive/bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **fixed**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Without, the file under the name can be torn, as under DDP. `test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save` |
+| [K9](archive/bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **fixed**: A first launch on an empty store waits out the lease, or for `ringsum init`. Not covered: a store on loopback that a tunnel opens to other machines; an etcd restored from a backup whose init key is kept. `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten`, `test_a_first_launch_on_a_new_store_begins_once_someone_says_so` |
+| [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **fixed**: `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. No client can see two stores behind one URL, or a restored memory; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **impossible** for a flush that delivers, by conservation. An owed round stops or saves exactly without one. `test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model` |
 | [a false word on the dead](a-quorum-that-follows-the-ring.md) | Two sides commit if `ringsum hosts --gone` names a majority that lives, and the store then loses that word while they are still cut off | wrong | new | **impossible** while a majority may go on with an empty store: it sees just what it would with no word. `one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it` is expected to fail |
 | [K96](bugs/a-scripts-own-hazards.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **stock**: A script's own hazards are DDP's. `test_ddp_sums_a_samplers_padding_and_weighs_unequal_micro_batches_alike` |

@@ -4,9 +4,9 @@ Each was fixed, or proved to be no bug. [The known issues](../known-issues.md) e
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
+| [a restart is not admitted during a cut](bugs/a-restart-is-not-admitted-during-a-cut.md) | A ring that needs a restart to replace one end of a cut forms again without it, for 26 s | promise | new | **fixed**: Script `a_restart_replaces_one_end_of_a_cut_though_it_asks_the_other` |
 | [a leaver far behind cannot always hand over](../handing-over-a-residual.md#a-leaver-that-cannot-replay) | A leaver that is too far behind to replay writes its residual off, aloud, if it also has damage to announce or too few members would stay. So does any leaver whose heirs become too few | loss | new | **fixed**: `test_a_leaver_that_cannot_replay_loses_nothing_though_too_few_would_stay`, and eight scripts |
 | [a leaver misses a turnover](bugs/a-leaver-misses-a-turnover.md) | A leaver that has missed its view takes a full turnover of its old ring for the job's end, and writes its residual off, aloud | loss | new | **fixed**: It asks the store, and if cut off it tries until its own deadline. One that can reach nobody is a lost machine. Script `a_leaver_that_misses_a_turnover_asks_the_store` |
-| [K6](bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **fixed** for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. **Impossible** for a lost machine or a load. **Stock** for a save that is not exact, and for the older residual of a discarded step: PowerSGD's hook loses both. `test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step`, `test_by_default_a_periodic_save_is_exact_if_a_thousand_steps_lie_between`, `tests/pytorch/test_stock_feedback.py` |
 | [a load parts a list under two keys](bugs/a-load-parts-a-list-under-two-keys.md) | A load parts one list that a `Job`'s state has under two keys, or a NumPy array that two of its containers share | wrong | new | **fixed**: A load keeps it as one object among dicts and lists. Where an object or a view takes part, a write to it is refused. `test_a_load_keeps_a_part_that_containers_have_under_two_keys` |
 | an old growing stream repeats batches | A stream's checkpoint of 366eaa30, from after its next epoch had begun, repeats that epoch's first batches, aloud, if a task then changes the list | wrong | caused by a fix | **fixed**: Shards that stay keep their place. `test_a_changing_stream_of_the_last_release_resumes_with_the_batches_that_it_owes` |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **fixed**: `ids=` or `min_items=` shows a rank's part, and data that declares neither is compared by one batch. `test_a_ranks_part_that_declares_nothing_is_refused_before_any_step` |
@@ -23,7 +23,6 @@ Each was fixed, or proved to be no bug. [The known issues](../known-issues.md) e
 | [a NaN went untold](bugs/a-nan-that-was-found-went-untold.md) | A NaN that was found is missed while a lock is held, and all workers repeat the step. One such batch can end a lone job | crash | new | **fixed**: `a_nan_that_was_found_is_told_while_another_thread_has_the_lock`, `test_a_batch_whose_nan_the_ring_has_refused_is_not_taken_for_a_good_one` |
 | [a rollback looks like a tie](bugs/a-rollback-looks-like-a-tie.md) | A joiner ends if its witnesses are on either side of a load | crash | new | **fixed**: `members_on_either_side_of_a_load_are_no_tie` |
 | [two seeds of fleets](bugs/two-seeds-of-fleets-fail.md) | Two drawn schedules of a changing fleet do not heal | hang | new | **fixed**: Its account has their tests |
-| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **fixed**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Without, the file under the name can be torn, as under DDP. `test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save` |
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **fixed**: A function's save is confirmed only by its `check=`. Without one it can still lack converted shards, as under FSDP. `a_function_that_converts_one_processs_local_tensors_is_not_confirmed` |
 | [a flush in an evaluation](bugs/a-flush-in-an-evaluation-is-lost.md) | A drain in an evaluation writes off all workers' residuals, aloud | loss | new | **fixed**: A pause or a leaver needs no update, so its round can fall anywhere. `test_a_pause_just_before_an_evaluation_loses_no_residual`, `test_a_pause_inside_an_evaluation_loses_no_residual` |
 | [a saves extra round takes a flush](bugs/a-saves-extra-round-took-a-flush.md) | A drain next to a save writes off residuals, if a script's own object has tensors | loss | caused by a fix | **fixed**: No round can lose an owed sum. `test_a_drain_just_before_a_scripts_save_of_an_objects_tensors_loses_no_residual` |
@@ -59,7 +58,6 @@ Each was fixed, or proved to be no bug. [The known issues](../known-issues.md) e
 | [a pause during a save](bugs/a-pause-during-a-save-lost-the-residuals.md) | A pause while a periodic save is being written writes off all residuals, aloud | loss | new | **fixed**: `test_a_pause_that_meets_a_periodic_save_loses_no_residual` |
 | [a pass with one parameter was taken for discarded](bugs/a-pass-with-one-parameter-was-taken-for-discarded.md) | A pass that used one parameter was taken for discarded | loss | new | **fixed**: `test_a_pass_with_one_parameter_is_discarded_only_if_it_is_cleared` |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **fixed**: A second job of one name is refused in the first run. `test_a_second_job_of_one_name_is_refused_with_no_fault_however_it_is_written`, `test_a_restart_does_not_enter_the_second_of_two_jobs_that_have_their_own_names` |
-| [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **fixed**: A first launch on an empty store waits out the lease, or for `ringsum init`. Not covered: a store on loopback that a tunnel opens to other machines; an etcd restored from a backup whose init key is kept. `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten`, `test_a_first_launch_on_a_new_store_begins_once_someone_says_so` |
 | [K10](../bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **fixed**: No later step takes a spike's error, also in the first step or of any length; only a flush that the caller asks for delivers it. `test_under_join_a_spike_in_the_first_step_spoils_no_later_step`, `test_no_step_takes_the_error_of_a_larger_one_or_more_bytes` |
 | [K11](../bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **fixed**: A returning worker's debt is repaid within each step's bound. `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step` |
 | [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **fixed**; stock for a file that changes under the same id with no version=: All ids are compared, evaluations' too, and a stream's shard must have min_items. `test_one_changed_id_is_refused`, `test_a_ranks_part_is_refused_before_any_step_whatever_its_items_are`, `test_a_stream_that_keeps_its_ranks_part_fails_at_its_first_shards_end` |
@@ -111,7 +109,6 @@ Each was fixed, or proved to be no bug. [The known issues](../known-issues.md) e
 | [heirs replay a step with no member](../bugs/a-cut-off-leaver-ends-the-job.md) | Two last leavers commit one empty step, which gives NaN to a returning script that divides by its sums | wrong | caused by a fix | **fixed**: `test_the_last_members_stay_until_those_that_they_went_on_without_are_back` |
 | [a lost rank 0 exports nothing](bugs/a-lost-rank-0-exports-nothing.md) | A `Job` that has lost rank 0 for good succeeds, and its script's export never runs | wrong | new | **fixed**: `test_a_job_that_loses_a_host_in_training_succeeds_unless_that_had_rank_0` (since removed), `test_a_job_that_may_not_restart_does_not_succeed_without_rank_0s_export` |
 | [a next stage enters the last](bugs/a-next-stage-enters-the-last.md) | Two stages under one `--launch` mix after a kill, if hosts have arguments of their own | wrong | new | **fixed**: `test_a_hosts_next_stage_takes_no_seat_in_the_one_that_it_was_killed_or_drained_in` |
-| [K8](../bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **fixed**: `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. No client can see two stores behind one URL, or a restored memory; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **fixed**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`, `test_a_discard_holds_if_that_restart_dies_as_soon_as_it_has_contributed` |
 | [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **fixed**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual` (since removed), `a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column` |
 | [an accepted rate is not the rate](bugs/an-accepted-rate-is-not-the-rate.md) | An accepted rate is scaled, after `start_from` or a change of scheduler | wrong | new | **fixed**: `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded` |

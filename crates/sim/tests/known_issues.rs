@@ -26,6 +26,15 @@ fn a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart(
     );
 }
 
+#[test]
+#[should_panic(expected = "within 20s w1-w3 counts")]
+fn a_ring_with_no_worker_to_spare_evicts_a_first_member_that_two_cannot_reach() {
+    assert_holds(
+        "ring 4 min 3\nawait all counts\nkill w1\nawait w1 evicted\nawait w0 counts\n\
+         cut w0 from w3\nstart w1\nawait w1 member\ncut w0 from w1\nwithin 20s w1-w3 counts",
+    );
+}
+
 /// It allows six times `heartbeat_timeout`.
 #[test]
 #[should_panic(expected = "within 3s w4 evicted")]

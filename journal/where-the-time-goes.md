@@ -197,7 +197,7 @@ It ended only when the next third went silent, so we do not know whether it woul
 - That traffic does not shrink with the model. So on a line at a 200th of its real rate it weighs 200 times too much, and a real 40 Gbit/s would carry it.
 
 The third run shows the same beginning with the cap, and the second shows none without it. Its machines were less robbed than the first's, and its build later, and it recovered after one eviction. So **the likely trigger is of our scaling, but nothing stops the ring from feeding such a storm**: a stopped ring admits whoever has applied.
-Holding admissions until a round has committed is the first thing to try. It was not built, since we cannot yet make the stall on demand.
+We later made the stall on one machine, where [holding admissions did not help](a-return-over-a-full-line.md).
 
 Three wrong guesses: that whole views were flooded (members get deltas), that missed rounds had their holders in one rack (they are hashed), and that the first member's role had it evicted in the starved day.
 
@@ -228,7 +228,7 @@ The day of 1,008 ran once more at 0ffd5d40, with the second run's timetable and 
 - Over the day, until 90% held the result, machines computed for 61% of the time and sent after their passes for 1%. They waited for later gradients for 27%, for chunks for 10%, and for the commit for 1%.
 - No answer was wrong, all 344 hand-overs ended, and the pause had its exact save after 23 s. The silent third's step took 9.2 s.
 - The two returns evicted three healthy members over the capped line, and their longest step took 8.7 s. There was no storm.
-- The 16 workers of one machine came back twice, and had no batch in the 50 s or more that they lived. We did not trace that.
+- The 16 workers of one machine came back twice, and had no batch in the 50 s or more that they lived. [That machine was slow](a-return-over-a-full-line.md#two-other-sightings).
 
 ## What stands in the way of twice the limit
 

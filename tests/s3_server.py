@@ -34,7 +34,7 @@ def client_of(environment):
 
 
 @contextmanager
-def s3_server(folder, host="127.0.0.1"):
+def s3_server(folder, host="127.0.0.1", spare="100MiB"):
     """Yields the environment that leads a client to its bucket, which is named `tests`."""
     weed = subprocess.check_output([ROOT / "scripts/install-s3-server"], text=True).strip()
     names = [f"{s}.port{g}" for s in ("master", "volume", "filer", "s3") for g in ("", ".grpc")]
@@ -44,7 +44,7 @@ def s3_server(folder, host="127.0.0.1"):
     command = [weed, "server", "-s3", f"-ip={host}", f"-ip.bind={host}", f"-dir={folder}"]
     command += ["-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false"]
     command += ["-master.raftHashicorp", "-master.electionTimeout=1s", "-volume.max=50"]
-    command += ["-volume.minFreeSpace=100MiB"]  # By default it turns read-only with 1% left.
+    command += [f"-volume.minFreeSpace={spare}"]  # By default it turns read-only with 1% left.
     command += ["-master.volumeSizeLimitMB=256", *(f"-{k}={port}" for k, port in ports.items())]
     environment = {
         "AWS_ENDPOINT_URL": f"http://{host}:{ports['s3.port']}",

@@ -45,7 +45,7 @@ class Nemesis:
             self.crew.store_data = disks.mount(folder / "stores", 8) / "store"
         self.machines = Machines([*self.hosts, "r0", "r1", *MEMBERS * (case.store == "etcd")])
         for host in self.hosts * case.small_disks:
-            self.machines.run(host, "mount -t tmpfs -o size=16m small /dev/shm")
+            self.machines.run(host, "mount -t tmpfs -o size=128m small /dev/shm")
         self.etcd, self.stores, self.forks = None, [HUB], []
         self.launch, self.tasks, self.busy, self.trapped = None, {}, set(), {}
         self.step = self.epoch = 0

@@ -10,6 +10,7 @@ from machines import HUB
 sys.path.append(str(Path(__file__).parents[2]))
 from s3_server import s3_server
 
-with s3_server(Path("storage").absolute(), HUB) as environment:
+# A server that keeps room spare stays read-only for minutes after its disk was full.
+with s3_server(Path("storage").absolute(), HUB, spare="0") as environment:
     record("s3", environment=environment)
     signal.pause()

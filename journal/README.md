@@ -175,5 +175,5 @@ These decide nothing by themselves. Each figure is of the commit that its entry 
 - **A step's time:** [Overlap: where the exposed time went](overlap.md); [What a healthy step costs when cores are scarce](cpu-of-a-healthy-step.md); [Where a healthy PyTorch step waits](pytorch-step.md); [What PyTorch training gains, and how we measured it](pytorch-speed.md); [The tail of a healthy step](the-tail-of-a-healthy-step.md); [The tail of a job's step](the-tail-of-a-jobs-step.md); [Float32, small tensors and memory](slow-paths.md).
 - **Whole jobs:** [The goals against the figures](goals-and-figures.md); [The real day](the-real-day.md); [Where the time goes](where-the-time-goes.md); [On separate machines](on-separate-machines.md); [What a fault costs a Job](what-a-fault-costs.md); [The first runs on a GPU](on-a-gpu.md).
 - **Use:** [A speech recipe in eight lines](a-speech-recipe.md); [The examples on `Job`](examples-on-job.md); [A new user's trials of `Job` and its commands](a-new-users-trials.md); [Trying 0.2.0 as a new user](trying-it-as-a-user.md); [Whisper on a mesh, from the documents alone](whisper-on-a-mesh.md).
-- **The promises:** [What ringsum promises, at commit 84b0d38](promises.md); [Checks of the promises](promise-checks.md).
+- **The promises:** [What ringsum promises, and whether 0.3.0 keeps it](promises.md); [Checks of the promises](promise-checks.md).
 - **The code:** [Where the Python's lines are](where-the-lines-are.md); [Waits in vain, and a restart in the wrong job](waits-in-vain.md).

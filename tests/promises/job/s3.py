@@ -10,7 +10,9 @@ from machines import HUB
 sys.path.append(str(Path(__file__).parents[2]))
 from s3_server import s3_server
 
-# A server that keeps room spare stays read-only for minutes after its disk was full.
+# The server's index would refuse some folders for good once its disk had been full.
+(index := Path("index").absolute()).mkdir()
+Path("storage/filerldb2").symlink_to(index)
 with s3_server(Path("storage").absolute(), HUB, spare="0") as environment:
     record("s3", environment=environment)
     signal.pause()

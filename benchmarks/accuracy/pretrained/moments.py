@@ -39,6 +39,8 @@ class TrueSecondMoment:
         first, *_ = [*self._pool.map(ringsum.Ring.allreduce, self._rings, arrays)]
         sums = {name: torch.from_numpy(first.sums[name].copy()) for name in self._parameters}
         exact = {name: sum(own[name] for own in given) for name in sums}
+        # A table's rare rows have no second moment of their own when their errors are repaid.
+        moments = exact | {name: sums[name] for name in sums if "embed" in name}
         factor = min(1 / weight, clip_norm / nn.utils.get_total_norm(exact.values()).item())
         [group] = optimizer.param_groups
         (first_beta, second_beta), rate = group["betas"], group["lr"]
@@ -49,7 +51,7 @@ class TrueSecondMoment:
                 state |= {key: torch.zeros_like(parameter) for key in ("exp_avg", "exp_avg_sq")}
             steps = state["step"].add_(1).item()
             state["exp_avg"].lerp_(factor * sums[name], 1 - first_beta)
-            state["exp_avg_sq"].lerp_((factor * exact[name]).square_(), 1 - second_beta)
+            state["exp_avg_sq"].lerp_((factor * moments[name]).square_(), 1 - second_beta)
             size = (state["exp_avg_sq"] / (1 - second_beta**steps)).sqrt_().add_(group["eps"])
             parameter.data.mul_(1 - rate * group["weight_decay"])
             parameter.data.addcdiv_(state["exp_avg"], size, value=-rate / (1 - first_beta**steps))

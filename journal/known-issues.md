@@ -32,7 +32,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
 | [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout` (since removed). Left: the pair, and the overlapped backward pass. Not tried; xfail `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` |
-| [K54](studies-on-the-frozen-bits.md#a-pretrained-recognizer) | Compression costs a fine-tuned Whisper 0.3% of its loss and 2% of its error rate. The Conformer's gate of 1% failed with an earlier codec | promise | known | **open**: That gate has not run again, since it takes 45 core-hours; no test |
+| [K54](gates-on-the-frozen-bits.md#why-whisper-loses) | At the defaults, a short fine-tune of Whisper loses 0.3% of its loss and 2% of its error rate. The Conformer's gate of 1% failed with an earlier codec | promise | known | **open**: `early_steps=30` mends the fine-tune's loss, but costs text, so it is no default. That gate has run on only three seeds of one row; no test |
 | [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
 | [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
 | [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: No fix was built; xfail `test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches` |
@@ -40,8 +40,8 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Unchanged. `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
 | [the smaller of two tasks](studies-on-the-frozen-bits.md#two-optimizers) | With turns or two optimizers it ends 0.3 to 0.6% above float32's loss, where the target is 0.3% | promise | new | **open**: The holdback favours the larger. Losses of one size gave two optimizers 0.2% |
-| [Whisper's steps under 15x](studies-on-the-frozen-bits.md#whisper-through-faults) | `make whisper` fails on crowded cores: about four steps of 70 send a quarter more bytes | promise | new | **open**: Not traced. The usual step has 16.8x |
-| [small drawn models](studies-on-the-frozen-bits.md#drawn-steps) | `make drawn-steps` fails on models of under 1.4e5 values, which get 13.8x to 14.9x | promise | new | **open**: Their errors and conservation pass |
+| [Whisper's steps under 15x](gates-on-the-frozen-bits.md#the-bytes-of-make-whisper) | A step that is repeated for a late worker sends a quarter more bytes, so `make whisper` does not have 15x in every step | promise | new | **open**: That is by design. Its check was replaced by one that reports repeats and exact saves apart. `test_any_other_bytes_fail` |
+| [small drawn models](gates-on-the-frozen-bits.md#the-bytes-of-the-drawn-steps) | `make drawn-steps` fails in 2 of 2,000 draws, whose models have under 1e5 values and get 14.9x | promise | new | **open**: `Job`'s empty chunks are mended. The rest needs a new format for votes |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job on 10 Gbit/s, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |

@@ -2,6 +2,8 @@
 
 **The problem.** The codec's bits are [frozen](freezing-the-format.md), and most of our evidence on accuracy was of earlier builds. All of it would take over 110 core-hours to repeat, and we had 19.
 
+[Later runs](gates-on-the-frozen-bits.md) found the cause of Whisper's gap, and traced the bytes of both checks that fail below.
+
 ## The plan
 
 This was committed before any compressed run had ended. Every run is of ee6adfe1, runs once, and is reported. Within a study, seeds go in rising order, so where the time ends does not depend on a result.

@@ -165,6 +165,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [Timing a step](benchmark-method.md). How a benchmark keeps its own work out of the time.
 - [The accuracy gate](a-wider-gate.md). It has three optimizers, two batch sizes and up to 256 workers, on a model in NumPy.
 - [Flaky tests](flaky-tests.md). A flake is shown by forcing its order, and not by loops.
+- [Upgrades](upgrading-from-real-builds.md). Earlier releases are built from the history and stopped in mid-epoch, and today's code resumes them.
 - [The time of a full check](time-of-a-full-check.md). What keeps `.ci/run` under 20 minutes.
 
 ## Measurements and trials

@@ -41,3 +41,24 @@ To import `ringsum.torch` and exit took 11.4 core-seconds, of which ringsum's ow
 - **Triton** prints frozen objects as leaks, so it is hidden. On a machine with a GPU nothing is hidden or frozen.
 - **Forking every worker from a warm process** would save most of the other 7 s. But these tests are about real launchers, pids and signals.
 - **Freezing in the product.** A library should not decide that for a script.
+
+## From 1,218 s
+
+At 16fe9bce a run from a fresh clone took 1,218 s, of which pytest took about 965. The aim was two minutes less, with no test changed.
+
+| where the rest went | s | how it is known |
+|---|--:|---|
+| Rust's build for its tests | 66 to 74 | two cold builds on 32 cores |
+| Rust's tests without clocks | 103 | one run. Its last 30 s have under ten tests |
+| pip, beside both | 101 | one run on three busy cores: 65 to download, and 36 to unpack |
+
+| option | gain | verdict |
+|---|---|---|
+| **Pytest does not wait for Rust's untimed tests**, which run at the lowest priority | up to 90 s, and less where pip then ends last | Chosen. |
+| **Two more of the longest tests start first** | a shorter tail, not measured | Chosen. |
+| Eight spare processes of pytest, which begin a test only while under 70% of the cores are busy | 170 to 220 s by arithmetic: a sample of 145 tests used about 0.9 cores a process | Built, never run whole, and taken out. More load on the tests with clocks risks flakes that two runs cannot show. |
+| Preload more in the warm launchers | about 15 s | Not built. A forked worker spends only 0.1 to 0.5 s on imports, and some tests are about what an import does. |
+| Shorter sleeps | none | The 18 fixed sleeps of 3 s or more are each the fault that a test injects, or a wait that it asserts. |
+| Another installer than pip | at most 35 s | Not tried. It would not read the user's settings for pip. |
+
+My wrong guess was repeated set-up. The tests of `Job`, replicas and the frameworks already fork from warm processes, so their time is the scripts' own work and the product's timeouts.

@@ -42,6 +42,7 @@ def environment(release: str | None) -> dict[str, str]:
     def install(folder: Path) -> None:
         pip = [sys.executable, "-m", "pip", "install", "-q", "--no-deps", "--target", folder]
         subprocess.run([*pip, source(release)], check=True)
+        shutil.rmtree(source(release) / "target", ignore_errors=True)
 
     paths = [made_once(f"{release}/package", install)] if release else []
     return os.environ | {

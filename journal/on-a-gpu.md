@@ -19,4 +19,7 @@ the simulated device's. The test now allows one write for each upload into that 
 
 No GPU could be had for more. Not run: NCCL, several GPUs, saves and resumes, `Loader` and the frameworks.
 
-Ten more requests, that day and the next, got no machine. So nothing that has changed since 6a7cdcf has run on a GPU.
+Every request since then has got no machine, the last on 2027-01-10. So nothing that has changed since 6a7cdcf has run on a GPU: not `Job`, the codec's kernel, or the study of 100e6 parameters.
+
+**That machine cannot run all of `make gpu`.** A `Job` needs PyTorch 2.13 for `fully_shard` and 2.14 for tensor parallelism, so 2.11 refuses those tests. Replicas of a whole model need neither.
+On a CPU with 2.11, the three tests of `Job`'s faults on the simulated device pass.

@@ -39,6 +39,7 @@ All by `ringsum bench --warmup 4 --steps 7`. The row of 1,000 is of 05c3372d, an
 | | goal | 366eaa30 | now | verdict |
 |---|---|---|---|---|
 | `-n 8 --values 1.5e8 --backend job`, CPU ms | 0.6x | 906, 890, 909 | 1,117, 1,066, 1,169 | **1.23x, a regression** |
+| ... again, at b579ef7e | | 875, 903, 849 | 1,115, 1,110, 1,103 | **1.27x** |
 | ... bytes a value | no more | 14.6 | 14.7 | about met |
 | `-n 256 --rate 100mbit --values 12e6`, s | 0.6x | 1.28, 1.19, 1.16 | 1.50, 1.47, 1.62 | **1.26x, a regression** |
 | `-n 1000 --rate 25mbit --values 3e6`, s | 0.6x | 1.67, 1.68, 1.74 | 2.47, 2.63, 2.56 | **1.52x, a regression** |
@@ -80,7 +81,7 @@ Both are of 05c3372d alone, since their measure is another library. The peers ra
 | no faults | 34.1, 31.2 | 65.0, 65.0 | 1.9 and 2.1 |
 | faults | 28.6, 28.9 | 64.7, 65.0 | 2.3 and 2.2 |
 
-PowerSGD of rank 16 and torchft did not reach that loss.
+PowerSGD of rank 16 and torchft did not reach that loss. A third run without faults, of b579ef7e on all cores, gave 32.2 s against 64.7, which is 2.0 times. Rank 4 did not reach the loss there.
 
 | times DDP's CPU | goal | `Job` | `DataParallel` | verdict |
 |---|--:|---|---|---|
@@ -90,6 +91,30 @@ PowerSGD of rank 16 and torchft did not reach that loss.
 | a resume, over `torch.load` | a copy and a read | 8.9, 11.3, 5.8 | | missed: 2.9, 3.5 and 2.5 s |
 
 **Not measured again:** pruned gradients, the peak at 7e9 values, 25 Gbit/s, the plan's error, two halls' bytes, a restart among 4,096, and half the hosts losing power.
+
+## The rehearsal
+
+One run of `make rehearsal OPTIONS="--minutes 5 --seed 7300"`, at b579ef7e. The default of 20 minutes was too long for the idle machine's loan, and 366eaa30 has no such day. **All its goals are missed.** The row `best` was not run.
+
+| | goal | measured |
+|---|--:|--:|
+| goodput | 82% | 57.3%, and 72.5% for the members from step 1 on |
+| compression | 15x | 14.6x in the median step, and 12.9x in all |
+| the slowest 1% of steps, over the median | 2 | 2.3: 4.31 s for 1.88. The longest took 15.3 s |
+
+No promise was broken, and no healthy worker was evicted. The rehearsal does not check conservation.
+
+| points lost to | |
+|---|--:|
+| the sum's tail and `Job`, in every step (by subtraction: the report's top was cut off) | 12.5 |
+| the member with most to do | 2.9 |
+| machines that start, copy and replay | 7.5 |
+| machines whose warning runs, or that are skipped | 7.4 |
+| the start, and the last save | 6.1 |
+| the save on request | 1.7 |
+| steps with any other event | 4.6 |
+
+The run has a thousand machines' preemptions among 64, and a day's rare events in a quarter of its length. So it understates a real day, whose [floor with the defaults is about 74%](the-real-day.md#where-the-time-goes).
 
 ## A question for separate machines
 

@@ -1,7 +1,7 @@
 # The codec against its roofline
 
 **The problem.** With two accounts, a step through `Job` took 1.39 times the CPU of 366eaa30 on AVX2, where the goal was 0.6. The bits are frozen.
-**The goal is still missed.** The codec alone now takes 19% less time, and 1.06 times that of 366eaa30. **A step through `Job` again measured 1.39 times**, before the last two fixes, and was not timed after them. Both goals for memory are missed too.
+**The goal is still missed.** The codec alone now takes 19% less time, and 1.06 times that of 366eaa30. **A step through `Job` again measured 1.39 times**, before the last two fixes, and [1.23 to 1.27 times after them](goals-and-figures.md#cpu-and-error). Both goals for memory are missed too.
 
 ## The roofline
 

@@ -45,6 +45,6 @@ The real agents ran on the tests' staged clock and store, with 40 hosts, 30 spar
 
 The second column is why the count is written less often. In no run was a live host lost.
 **The last row shows no gain for the present code.** In both of its runs some of the 100 answered one more call as they died, so it took two calls, where the other columns needed one.
-On these starved cores answers also come slowly, and a call lasts 12 s beyond the last of them. So a call whose answers take over 20 s is now longer than it was. This needs a run on idle cores.
+On these starved cores answers also come slowly, and a call lasts 12 s beyond the last of them. So a call whose answers take over 20 s is now longer than it was. [On idle cores](goals-and-figures.md#faults) the last row fell from 35 to 22 s.
 
 It has not run again on 1,000 machines. `tests/launch/test_roll_calls.py` has a test of that scene, and one of a store that takes an answer every 10 s. Both failed before.

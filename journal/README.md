@@ -87,6 +87,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [State transfer](state-transfer.md). A flag in the vote makes a snapshot, and a joiner fetches a slice from every member.
 - [Agreed copies](agreed-copies.md). A joiner takes a slice only if two members have the same digest of it.
 - [Crowds](workers-that-come-and-go.md). What lets hundreds of workers return at once.
+- [A return over a full line](a-return-over-a-full-line.md). Holding admissions until a commit does not end that stall, so nothing was changed.
 
 ## `Job`
 

@@ -14,8 +14,8 @@ A mixed or endless stream has no "once an epoch", so its batches are compared wi
 
 ## What it found
 
-No stored state was lost or misread in the 74 cases. They ran in parts, on three busy cores, and `make upgrades` has not run whole.
-Of the 25 tests of old programs, 24 pass. The Whisper example's ran out of its ten minutes there. By hand, its old pause resumed and trained for four steps.
+No stored state was lost or misread in the 75 cases. They ran in parts, on three busy cores, and `make upgrades` has not run whole.
+Of the 24 tests of old programs, 23 pass. The Whisper example's ran out of its ten minutes there. By hand, its old pause resumed and trained for four steps.
 
 - **My first check of conservation failed on every pause of a7a2fd91, by 2%.** That release's pause wrote the residuals off itself, aloud, before it saved. The check now begins at the resume for those, and covers the whole job for 366eaa30.
 - A sharded job that resumes whole starts the codec's statistics again, and says so.

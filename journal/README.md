@@ -161,6 +161,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [A million schedules](a-million-schedules.md). What they found, and where the bound on recovery starts.
 - [The simulator's speed](a-faster-simulator.md). It has its own allocator, and is built from a profile.
 - [Rare schedules](rare-schedules-and-escaped-plants.md). Failures of one seed in many thousands, and planted bugs that went unseen.
+- [The long campaigns](the-long-campaigns.md). What the simulator, the labs and the scripts of earlier bugs found in 0.3.0.
 - [Real faults](fault-testing.md). Tickets and digests let an outside checker judge real processes.
 - [The lab](lab-network.md). Its namespaces have no names, so the kernel removes them with the launcher.
 - [The differential test](differential-test.md). A generated script is compared with itself on ideal workers.

@@ -26,7 +26,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
 | [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **open**: Shown in a simulated run. Two fixes were weighed, and none built; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
-| [a return over a full line](a-return-over-a-full-line.md) | When a third of the workers come back over a nearly full line between halls, the ring evicts healthy members and makes no step: for 62 s with 1,008 workers, and for over 98 s with 192 | promise | new | **open**: Reproduced on one machine. Holding admissions until a commit did not help; no test |
+| [a return over a full line](a-return-over-a-full-line.md) | When a third of the workers come back over a nearly full line between halls, the ring evicts healthy members and makes no step: for 62 s with 1,008 workers, and for over 98 s with 192 | promise | new | **open**: Reproduced on one machine. With 1,008 workers, later returns held a step for up to 16 s. Holding admissions until a commit did not help; no test |
 | [a first member that two cannot reach](bugs/a-first-member-that-two-cannot-reach-stays.md) | With no worker to spare, a ring whose first member is cut from two others evicts those two in turn, and makes no step while the cut lasts | promise | new | **open**: No fix was built; xfail `a_ring_with_no_worker_to_spare_evicts_a_first_member_that_two_cannot_reach` |
 | [a recovery waits for two slow workers](bugs/a-recovery-waits-for-two-slow-workers.md) | After a death, the step can wait for a slow worker that the quorum does not need, which fails one seed of `make simulate` | promise | new | **open**: The guide states it. The simulator's seed 17179871317 shows it |
 | a pause between generations | `ringsum pause` exits with 1 and says that the job has ended, if it comes while agents restart a `Job`. The job trains on | promise | new | **open**: Seen once, after a drain and a resize in quick turn. A second pause should work, but was not tried; no test |
@@ -45,9 +45,9 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [the smaller of two tasks](studies-on-the-frozen-bits.md#two-optimizers) | With turns or two optimizers it ends 0.3 to 0.6% above float32's loss, where the target is 0.3% | promise | new | **open**: The holdback favours the larger. Losses of one size gave two optimizers 0.2% |
 | [Whisper's steps under 15x](gates-on-the-frozen-bits.md#the-bytes-of-make-whisper) | A step that is repeated for a late worker sends a quarter more bytes, so `make whisper` does not have 15x in every step | promise | new | **open**: That is by design. Its check was replaced by one that reports repeats and exact saves apart. `test_any_other_bytes_fail` |
 | [small drawn models](gates-on-the-frozen-bits.md#the-bytes-of-the-drawn-steps) | `make drawn-steps` fails in 2 of 2,000 draws, whose models have under 1e5 values and get 14.9x | promise | new | **open**: `Job`'s empty chunks are mended. The rest needs a new format for votes |
-| [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job on 10 Gbit/s, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
+| [K59](the-long-campaigns.md) | `make simulate` has not run whole on this release, and the reference job on 10 Gbit/s, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **partly**: All 34 labs of `make faults` have run, and `make planted-bugs` ran whole before the protocol's last change. Left: the rest, and 98% of the simulator's seeds; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
-| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **partly**: Each failure of three runs of all labs was traced. Left: [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md), a checker that does not count a refusal as a recovery, and a few recoveries that pass their bound by less than the allowance |
+| [K61](the-long-campaigns.md) | Some recoveries of `make faults` take longer than their bound | lead/test | known | **partly**: In the last 1,224 faults, one passed its bound by more than the allowance of 2 s. That was [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md). Smaller excesses were not counted, and [an earlier run](promise-checks.md) had 11 in 654. The checker does not count a refusal as a recovery |
 | [K62](on-separate-machines.md) | On 256 machines, two healthy workers in the slowest link's rack were evicted | lead/test | known | **open**: Not tried; no test |
 | [K63](on-separate-machines.md) | In a full-size flush, a healthy worker was once silent for over 3 s and was evicted | lead/test | known | **open**: Not tried; no test |
 | [K64](reviews/attacks-on-lockstep-and-shares.md) | A worker once died of SIGSEGV in `getenv` as its ring formed, under a checker's preloaded library | lead/test | known | **open**: Not tried; no test |
@@ -59,7 +59,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: The test machine's kernel has no format of quota; no test |
 | [K75](machines-and-scale.md) | Two members that dial each other at once keep both connections | lead/test | known | **open**: Not tried; xfail `two_workers_that_dial_each_other_at_once_keep_one_connection` |
 | [K76](reviews/attacks-on-lockstep.md) | Ten old reproducers got no verdict after the redesign, and three that failed were not run again | lead/test | known | **partly**: The eleven unported scripts [have tests](reviews/restored-fault-tests.md#old-reproducers). Left: the thirteen of that entry, which it does not name, were not run again |
-| [K77](promise-checks.md) | Over 50 promises have no check of their own, and conservation is unchecked across a resume or a write-off | lead/test | known | **open**: Not tried; no test |
+| [K77](promises.md) | Over 50 promises have no check of their own, and conservation is unchecked across a write-off | lead/test | known | **partly**: The last check of the promises followed conservation through resumes. Left: the rest, which was not counted again; no test |
 | [K78](a-million-schedules.md) | A tenth of the simulator's schedules pass because the job stops with a permitted refusal | lead/test | known | **open**: Not tried; no test |
 | [K79](flaky-tests.md) | A test of etcd's elections and restarts failed 3 of 60 times under load, and has not been counted since its fix | lead/test | known | **open**: Not tried; no test |
 | [K80](flaky-tests.md) | Three tests of silent runs each failed once, for no proven cause | lead/test | known | **open**: Not tried; no test |

@@ -61,14 +61,14 @@ Text from scratch has large first gradients, [which go stale in the holdback](th
 
 | `early_steps=30`, in percent | each seed, from 101 | mean | 95% interval |
 |---|---|--:|--:|
-| loss, above float32 | -0.23, -0.65, -0.09, -0.27, -0.17 | -0.28 | -0.55 to -0.01 |
-| word errors, above float32 | -1.7, 2.4, 1.1, 0.2, 1.3 | +0.7 | -1.3 to +2.6 |
-| letter errors, above float32 | -1.9, 4.4, -0.2, 1.0, 2.2 | +1.1 | -1.9 to +4.1 |
+| loss, above float32 | -0.23, -0.65, -0.09, -0.27, -0.17, -0.80, -0.07, -0.46 | -0.34 | -0.57 to -0.12 |
+| word errors, above float32 | -1.7, 2.4, 1.1, 0.2, 1.3, -2.0, 0.9, -1.5 | +0.1 | -1.3 to +1.5 |
+| letter errors, above float32 | -1.9, 4.4, -0.2, 1.0, 2.2, -3.0, 1.8, -4.2 | +0.0 | -2.4 to +2.4 |
 | loss, above the default | -0.38, -0.76, -0.62, -0.57, -0.62 | -0.59 | -0.76 to -0.42 |
 | word errors, above the default | -2.3, 1.1, -0.6, -1.1, -2.5 | -1.1 | -2.9 to +0.7 |
 | letter errors, above the default | -4.8, 1.8, -1.0, 0.1, -0.7 | -0.9 | -3.9 to +2.1 |
 
-Time ended after seed 105. The default has run only on 101 to 105, before the setting was chosen. The error rates' intervals are too wide to rule out a harm of 1%.
+Time ended after seed 108. The default has run only on 101 to 105, before the setting was chosen. The error rates' intervals are too wide to rule out a harm of 1%.
 A loss below float32's does not mean that compression is free: [the holdback's filter](the-holdback.md#it-offsets-the-harm-more-than-it-removes-it) probably gains by itself, and float32 did not run with it.
 A run much longer than 300 steps should mind the wait less, but none was measured. Nor were more bits.
 
@@ -133,14 +133,15 @@ The first two draws on 256 workers were given a longer time limit, which they di
 
 | row | seeds | compression | gap | limit |
 |---|--:|--:|--:|--:|
-| AdamW, speech, 8 workers | 7 of 10 | 16.2x | +0.10% ± 0.03 | 0.3% |
+| AdamW, speech, 8 workers | 10 of 10 | 16.2x | +0.10% ± 0.02 | 0.3% |
 | AdamW, speech, 256 workers | 1 of 10 | 17.3x | +0.16% | 0.3% |
 | AdamW, text, 8 workers | 10 of 10 | 19.7x | -0.01% ± 0.08 | 0.3% |
+| SGD, speech, 8 workers | 10 of 10 | 16.3x | -0.09% ± 0.02 | 0.3% |
 | the recognizer's first row, in phone errors | 3 of 16 | 16.1x | +0.78% ± 1.14 | 1% |
 
-**Neither gate has run whole.** Only one of `make accuracy`'s 11 gated rows is complete, and none of the recognizer's six. `make recipe-gate` did not run.
+**Neither gate has run whole.** Only three of `make accuracy`'s 11 gated rows are complete, and none of the recognizer's six. `make recipe-gate` did not run.
 The recognizer's three seeds gave +2.2%, +1.6% and -1.5%, which settles nothing. It ran with [the two flags for XLA](the-recognizers-gate.md#what-it-costs), at about 12 core-minutes in float32 and 15 at 16x.
-Seed 101 of the speech rows is from the first studies. Runs that were under way when the time ended were stopped, with no result.
+Seed 101 of the speech rows is from the first studies.
 
 ## What is left
 
@@ -148,5 +149,6 @@ Seed 101 of the speech rows is from the first studies. Runs that were under way 
     python -m benchmarks.accuracy gate benchmarks/accuracy/frozen.jsonl
     python -m benchmarks.accuracy recognizer benchmarks/accuracy/frozen.jsonl    # then --first-seed 201
     make recipe-gate
+    python -m benchmarks.accuracy.large 100e6 300e6 --tune                       # needs a GPU
 
 One lesson on sharing a machine: with the kernel's autogroups, `nice` counts only within a session. Only `taskset` kept these runs off other people's cores.

@@ -67,7 +67,7 @@ What is still open comes first, by class. A test that is marked as removed went 
 | [K82](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once saw its late worker evicted as silent | lead/test | known | **open**: Not tried; no test |
 | [K84](bugs/a-scalar-misses-parity-on-a-gpu.md) | On a GPU, one test of parity misses its tolerance, though no sum is wrong | lead/test | known | **open**: Not tried; xfail on a GPU, in `tests/pytorch/test_parity.py` |
 | [K88](reviews/changed-tests-33371fbe-to-04ed5a7d.md) | The check that nobody starves allows three skips for each worker, where it allowed two in all | lead/test | known | **partly**: [Restored tests](reviews/restored-fault-tests.md): two skips in a row, in all labs. Left: a worker that stays slow, and the cap of 3%, which contradict other fault tests |
-| [K90](reviews/changed-tests-33371fbe-to-04ed5a7d.md) | The recognizer's gate of 1% got fresh seeds after failing at 1.01% | lead/test | known | **partly**: The gate runs its first seeds, and the guide now says that it stands failed. Left: it has not been run again; no test |
+| [K90](reviews/changed-tests-33371fbe-to-04ed5a7d.md) | The recognizer's gate of 1% got fresh seeds after failing at 1.01% | lead/test | known | **partly**: The gate runs its first seeds, and the guide says that it last failed. Left: [only three seeds of one row](gates-on-the-frozen-bits.md#the-gates) have run again, at +0.8% ± 1.1; no test |
 | [K91](reviews/changed-tests-33371fbe-to-04ed5a7d.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **partly**: [Restored tests](reviews/restored-fault-tests.md): two excuses are gone. Left: the majority that restarts elsewhere, which is K29 |
 | [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **partly**: [Restored tests](reviews/restored-fault-tests.md): only a load that really was ignored may touch the state. Left: the refusing `join`, where the old rule was wrong |
 | [K94](reviews/changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |

@@ -133,3 +133,19 @@ The failures that were read came from the marking. What never ran is guards, ret
 | Dropping `bench --backend job` | 95 | It measures a `Job`'s CPU. |
 | A status page that only shows the terminal's view | 170 | The page would lose its plots. |
 | Dropping readers of old states | 200 | Each reads a format that a release wrote. |
+
+## What CI leaves out, after the cuts
+
+A second engineer looked for what the cuts had broken in the benchmarks, the examples and the long tests. Nothing that was found came from the cuts. Four faults were older:
+
+| what failed | since | how it was found |
+|---|---|---|
+| `make bench-job` raised `TypeError`. | eeb119fa | mypy with `--check-untyped-defs` over `benchmarks` |
+| `make faults` stopped at its first command, since two plants named lines of Rust that had changed. | not traced | counting each plant's text in its file |
+| Two plants of `job_sick` no longer fitted their methods. | 909336b5, for one | resolving each target, and binding its signature |
+| `test_results_under_agents.py` expected a repeated `--launch` to exit 0, where it is now refused. | 81b02a82 | running it |
+
+Importing every script found none of them. `tests/test_plants.py` now checks that the plants of the lab and of `Job` have their places.
+
+**No pickle names a class that has gone.** 366eaa30 was made to pickle what a script holds: modules, optimizers, schedulers, samplers, states and `Batches`. All 42 files load.
+They name only `WeakHook`, `Batches`, `Contents` and the job's `Source`, so those must keep their modules. `Proxy` pickles as the object that it wraps, and a `Loader` refuses to be pickled.

@@ -41,7 +41,7 @@ BUGS = {
         "if IS_ON && !is_step {"
         "    let mut backend = self.backend.write();"
         "    let codec = backend.save_codec(at.step);"
-        "    backend.commit(at, &mut sums, &results, false);"
+        "    backend.commit(at, &mut sums, &results);"
         "    backend.load_codec(at.step, &codec).unwrap();"
         "}"
         "let sharding = self.catch_up.history.sharding();",

@@ -43,3 +43,8 @@ Left out:
 
 Five tests on S3 once failed together. The server's log showed that it had turned read-only with 1% of the disk free, which was 2.7 GB. Each run of the suite had also kept 7 GB of files.
 The server now goes on to its last 100 MiB, and a test that passes has its folder removed.
+
+## A ring that nobody wants
+
+`test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact` hung in one full run. It closed one of three idle members, and waited for a ring of two. But after a close the rest form no ring until a step needs one, since a job ends in that way.
+So it passed only if the close fell inside the change of ring that announces the write-off. Run alone, it hung 10 times of 12. The two now make a step, and the test checks the same lists after it. It then passed 240 times, 40 at once, and a second reader found it as strict.

@@ -265,7 +265,9 @@ def test_a_dropped_residual_is_listed_once_and_before_a_checkpoint_is_exact(job)
     seen = job.each(others, lambda ring: train(ring) and (losses(ring), ring.state_dict()["exact"]))
     assert seen == [([("*", 1), (late.name, 2)], True)] * 2
     others[1].close()
-    until(lambda: len(others[0].members) == 2)
+    # After a close, the rest form no ring until a step needs one.
+    job.each([others[0], late], lambda ring: until(lambda: train(ring).number == 3))
+    assert len(others[0].members) == 2
     assert losses(others[0]) == seen[0][0]
     newcomer = job.join("w3", SHAPES, workers=3, straggler_wait=1)
     assert until(lambda: losses(newcomer)) == [(late.name, 2)]

@@ -64,7 +64,7 @@ def test_a_host_is_drained_by_an_order_or_a_signal(hosts, kind):
     hosts.await_steps(*"bc")
     assert hosts.seen("b")["count"] > before
     assert kind == "join" or int((hosts.folder / "saved").read_text()) >= before
-    assert hosts.finish(*"bc") == [0, 0]
+    assert hosts.finish(*"bc") == [int(kind == "join")] * 2, "under `join`, rank 0's place is empty"
 
 
 @pytest.mark.parametrize(

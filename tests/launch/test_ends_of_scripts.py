@@ -206,8 +206,10 @@ def test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export(fleet
     assert any("run the command again" in line for line in fleet.listing())
 
 
-@pytest.mark.parametrize(("name", "open_rings"), [("a", [1]), ("c", [])])
-def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, open_rings):
+@pytest.mark.parametrize(
+    ("name", "open_rings", "code"), [("a", [1], 1), ("c", [1], 0), ("c", [], 0)]
+)
+def test_a_job_of_join_outlives_the_drain_of_any_rank_but_0(fleet, name, open_rings, code):
     fleet.start("abc")
     (worker,) = fleet.hosts[name].workers
     for ring in *open_rings, 2:
@@ -218,7 +220,7 @@ def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, ope
     for other in fleet.stepping:
         other.exit(0)
     fleet.wait(60)
-    assert fleet.result() == 0
+    assert fleet.result() == code
 
 
 def test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last(fleet):

@@ -1,5 +1,7 @@
 """An agent enters its own launch, gets that one's result, or is refused. Workers are stand-ins."""
 
+import signal
+
 import pytest
 from ringsum.launch.roster import Terms
 from staged_fleet import Claim, fleet  # noqa: F401
@@ -121,9 +123,18 @@ def test_a_launch_that_its_own_hosts_give_again_says_that_it_ran_nothing(fleet, 
     assert {(len(host.workers), host.code) for host in again} == {(0, code)}
 
 
-def test_workers_are_told_that_the_last_slurm_jobs_launch_is_over(fleet):
-    for host in launch(fleet, "ab", "train", allocation="70"):
+@pytest.mark.parametrize("was_signalled", [True, False])
+def test_workers_are_told_that_the_last_slurm_jobs_launch_is_over(fleet, was_signalled):
+    for host in (earlier := launch(fleet, "ab", "train", allocation="70")):
         assert "_RINGSUM_FOLLOWS" not in host.workers[0].told
+        if was_signalled:
+            host.agent.leave(signal.SIGTERM)
+    fleet.wait(2)
+    for host in earlier:
         host.is_silent = True
     launch(fleet, "cd", "train", allocation="71")
+    if not was_signalled:
+        fleet.wait(500)
+        assert not fleet.stepping, "it may only be cut off"
+        fleet.wait(100)
     assert [worker.told["_RINGSUM_FOLLOWS"] for worker in fleet.stepping] == ["70", "70"]

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -79,10 +80,38 @@ def test_what_outlives_its_shell_is_killed_when_the_grace_is_over(tmp_path):
         assert launcher.wait(120) == 128 + signal.SIGTERM
 
 
-def test_a_second_signal_ends_workers_that_ignore_the_first(tmp_path):
-    with launch(tmp_path, "trap '' TERM; touch ready; sleep 600", "-n1") as launcher:
+def test_a_second_ctrl_c_ends_workers_that_ignore_the_first(tmp_path):
+    hears_it = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)
+    script = "trap '' TERM; touch ready; sleep 600"
+    with launch(tmp_path, script, "-n1", preexec_fn=hears_it) as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        until(lambda: launcher.send_signal(signal.SIGINT) or launcher.poll() is not None)
+
+
+def test_a_second_sigterm_does_not_cut_a_save_short(tmp_path):
+    script = "trap 'sleep 6; touch saved; exit' TERM; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, script, "-n1") as launcher:
         wait_for(tmp_path / "ready", launcher)
         until(lambda: launcher.terminate() or launcher.poll() is not None)
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_job_that_has_failed_does_not_exit_as_if_it_had_paused(tmp_path):
+    with launch(tmp_path, "exit 75", "-n2", "--restarts=1") as launcher:
+        assert launcher.wait(120) == 1
+
+
+def test_a_script_that_quits_on_a_schedulers_warning_is_not_restarted_and_resumes(tmp_path):
+    script = """
+[ $RANK = 0 ] && trap 'exit 1' USR1
+echo >> starts-$RANK; while :; do sleep 0.1; done
+"""
+    with launch(tmp_path, script, "-n2", "--restarts=1") as launcher:
+        for rank in "01":
+            wait_for(tmp_path / f"starts-{rank}", launcher)
+        launcher.send_signal(signal.SIGUSR1)
+        until(lambda: launcher.poll() is not None or (tmp_path / "starts-0").stat().st_size > 1)
+        assert launcher.poll() == 75
 
 
 def test_a_signal_to_every_process_ends_the_job_and_leaves_nothing(tmp_path):

@@ -1,6 +1,9 @@
 """What a worker tells `ringsum run`, by leaving files in its folder."""
 
 import os
+import sys
+import time
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,13 +15,17 @@ WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
 OPENED = "_RINGSUM_OPENED"
 """How many of the script's jobs had begun before this run of it, if `ringsum run` knows."""
+FOLLOWS_AN_ORDER = "_RINGSUM_FOLLOWS_AN_ORDER"
+"""Set if the agents have stopped the last run on purpose, as for a drain or a resize."""
 LOCKSTEP = "lockstep"  # No worker of this job can be restarted alone.
 ASKED = "asked"  # A pause was requested, and is not the job's answer to signals.
 HELD = "held"  # A pause was ordered, so a signal meanwhile does not undo it.
 PAUSED, JOB = "paused", "job"
 FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
 FAILED, JOINING, CLOSED, PASSED = "failed-", "joining-", "closed-", "passed-"
+STEPPED = "stepped-"
 
+_PULSE_SECONDS = 1.0
 _open_rings: set[int] = set()
 
 
@@ -59,6 +66,29 @@ def report_stuck(*, holds: bool) -> None:
     report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
 
 
+class Pulse:
+    """Tells `ringsum run` whether a ring gives this worker steps."""
+
+    def __init__(self) -> None:
+        self.has_waited_in_vain = self._is_stuck = False
+        self._due_at = 0.0
+
+    def note_a_call(self) -> None:
+        """Only now is it stuck. A launcher may then end it, and a `Job` first saves what it has."""
+        if self._is_stuck != self.has_waited_in_vain:
+            with suppress(OSError):
+                report_stuck(holds=self.has_waited_in_vain)
+            self._is_stuck = self.has_waited_in_vain
+
+    def note_a_step(self) -> None:
+        self.has_waited_in_vain = False
+        self.note_a_call()
+        if (now := time.monotonic()) >= self._due_at and (folder := os.environ.get(REPORTS)):
+            self._due_at = now + _PULSE_SECONDS
+            with suppress(OSError):
+                Path(folder, f"{STEPPED}{os.environ.get(WORKER)}").touch()
+
+
 def report_failure(error: BaseException | None) -> None:
     """Tells `ringsum run` of the script's own error, since its process may be slow to end."""
     if isinstance(error, Exception) and not isinstance(error, WorkerLost):
@@ -91,6 +121,15 @@ def is_a_new_job() -> bool:
     if not (opened := os.environ.get(OPENED)):
         return False
     return jobs_passed(Path(os.environ[REPORTS]), os.environ[WORKER]) >= int(opened)
+
+
+def memo_of_this_job() -> Path | None:
+    """A file that only this process's restarts share, in this generation and job of its script."""
+    if not (folder := os.environ.get(REPORTS)):
+        return None
+    worker, *rest = map(os.environ.get, (WORKER, "LOCAL_RANK", "RINGSUM_GENERATION"))
+    place = worker, rest, sys.argv, jobs_passed(Path(folder), worker or "")
+    return Path(folder, f"memo-{zlib.crc32(ascii(place).encode()):08x}")
 
 
 def report(word: str, *, holds: bool = True) -> None:

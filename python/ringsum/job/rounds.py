@@ -409,6 +409,7 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
+        self._machine.terms.check_with_the_state()
         self._machine.log.take_over(self._owed)
 
 

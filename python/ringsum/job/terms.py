@@ -8,12 +8,13 @@ batch of it at its launch. Two ranks' parts have no item in common, so one batch
 import json
 import os
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 import numpy as np
 
 from ringsum.core.launchers import is_restart
+from ringsum.core.reporting import memo_of_this_job
 from ringsum.job.contents import Contents, differ_by_rounding
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, digest_of
 from ringsum.job.errors import JobError
@@ -31,12 +32,8 @@ class Terms:
         scored = [task.catalogue for task in tasks.values() if task.catalogue]
         self.unread: str | None = None
         """Why this worker has no first batch of some data. A job does not begin without it."""
-        # `ringsum run` restarts no worker that was refused. And a restart may lack, until it has
-        # the state, what its reads need, such as a mean that only a first launch computes.
-        was_compared = is_restart() and os.getenv("RINGSUM_RESTART_COUNT")
-        self._firsts = dict(
-            self._first_batches([] if was_compared else [recipe.catalogue, *scored])
-        )
+        self._catalogues = [recipe.catalogue, *scored]
+        self._firsts, self._is_in_doubt = self._own_firsts(), False
         self._settings = {name: getattr(recipe, name) for name in _SETTINGS} | {
             "save_every": recipe.save_every.steps or f"{recipe.save_every.seconds:g}s",
             "batches_per_step": "a function" if callable(per_step) else per_step,
@@ -60,16 +57,31 @@ class Terms:
                     "worker the same script and data. To change it, pause the job and launch it "
                     "again"
                 )
-        for what in sorted(firsts.keys() & self._firsts):
-            (digest, sums), (our_digest, our_sums) = firsts[what], self._firsts[what]
-            if digest != our_digest or not differ_by_rounding(np.array(sums), np.array(our_sums)):
-                raise JobError(
-                    f"{what} differs between workers. Give every worker all of the same data, and "
-                    "no part for its rank. If read() shuffles, seed that, as in .shuffle(1000, "
-                    "seed=random.getrandbits(30)). If only augmentation differs, give Batches "
-                    "ids=, with the name of each item that collate fetches"
-                )
-        self._firsts = firsts  # Members must give the same copy, and a restart has read none.
+        if (refusal := _refusal(firsts, self._firsts)) and not is_restart():
+            raise refusal
+        self._is_in_doubt |= bool(refusal or (self.unread and firsts and is_restart()))
+        self._firsts = firsts  # Members must give the same copy.
+
+    def check_with_the_state(self) -> None:
+        """A spare may have lacked what its reads need, such as a mean that a first launch makes."""
+        if self._is_in_doubt:
+            if refusal := _refusal(self._firsts, dict(self._first_batches(self._catalogues))):
+                raise refusal
+            self._is_in_doubt = False
+
+    def _own_firsts(self) -> dict[str, Any]:
+        """A worker that is restarted alone does not read again, since it may lack the state."""
+        if not (memo := memo_of_this_job()):
+            is_in_place = os.getenv("RINGSUM_STANDS_IN", "0") in ("", "0")
+            was_compared = is_in_place and is_restart() and os.getenv("RINGSUM_RESTART_COUNT")
+            return dict(self._first_batches([] if was_compared else self._catalogues))
+        with suppress(OSError, ValueError):
+            return dict(json.loads(memo.read_text()))
+        firsts = dict(self._first_batches(self._catalogues))
+        with suppress(OSError):
+            if not self.unread:
+                memo.write_text(json.dumps(firsts))
+        return firsts
 
     def _first_batches(self, catalogues: list[Catalogue]) -> Iterator[tuple[str, Any]]:
         # Loader processes would all share a file that this read had opened in the worker itself.
@@ -90,6 +102,19 @@ class Terms:
                         "each item that collate fetches, such as its utterance's id or its path"
                     )
                 yield catalogue.describe(batch), [contents.digest, contents.sums.tolist()]
+
+
+def _refusal(theirs: dict[str, Any], ours: dict[str, Any]) -> JobError | None:
+    for what in sorted(theirs.keys() & ours):
+        (digest, sums), (our_digest, our_sums) = theirs[what], ours[what]
+        if digest != our_digest or not differ_by_rounding(np.array(sums), np.array(our_sums)):
+            return JobError(
+                f"{what} differs between workers. Give every worker all of the same data, and "
+                "no part for its rank. If read() shuffles, seed that, as in .shuffle(1000, "
+                "seed=random.getrandbits(30)). If only augmentation differs, give Batches "
+                "ids=, with the name of each item that collate fetches"
+            )
+    return None
 
 
 def _first_read(catalogue: Catalogue, source: int, processes: int) -> tuple[BatchId, Read | None]:

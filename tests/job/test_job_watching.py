@@ -21,6 +21,9 @@ from replica_crews import LAYOUTS, OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.core import storage
 from ringsum.core.errors import LOST
+from ringsum.launch.identity import Claim
+from ringsum.launch.reasons import Health
+from ringsum.launch.roster import Report, Roster
 from ringsum.tools.report import account_for, read_record, summarize
 from ringsum.tools.watch import Observer
 from ringsum.tools.watch.metrics import StatusCollector
@@ -161,8 +164,11 @@ def test_a_trace_shows_who_is_slow_and_that_the_others_wait(launch, tmp_path):
 
 
 def samples_of(status):
-    roster = SimpleNamespace(spares=["a", "b", "c"], benched=["b"], draining=[])
-    families = StatusCollector(lambda: status, SimpleNamespace(roster=lambda: roster)).collect()
+    roster = Roster(Claim(), 1, present=[*"abcde"], benched=["b"])
+    well = Report(Claim(), 1)
+    reports = {"d": well._replace(health=Health.SICK), "e": well._replace(has_given_up=True)}
+    board = SimpleNamespace(roster=lambda: roster, reports=lambda _: reports)
+    families = StatusCollector(lambda: status, board).collect()
     return {sample.name: sample.value for family in families for sample in family.samples}
 
 

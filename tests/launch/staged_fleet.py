@@ -14,7 +14,7 @@ import typer
 from open_bugs import given
 from ringsum.core import reporting
 from ringsum.core.errors import LOST, Error
-from ringsum.launch import agent, board, crew, delegate, roster, rules
+from ringsum.launch import agent, board, crew, delegate, health, roster, rules
 from ringsum.launch.identity import Claim
 from ringsum.launch.reasons import After
 from ringsum.launch.roster import Terms, host_of
@@ -114,6 +114,7 @@ class Host:
             host=name,
             grace=GRACE,
             supervisor=self,
+            **fleet.options,
             output=lambda _, line, __: print(f"{fleet.now} s, {name}: {line}"),
         )
         self.name = self.agent._name
@@ -133,7 +134,7 @@ class Host:
 class StagedFleet:
     def __init__(self, folder):
         self.folder, self.hosts, self.values = folder, {}, {}
-        self.now, self.has_a_store = 0, True
+        self.now, self.has_a_store, self.options = 0, True, {}
 
     def board(self):
         with mock.patch.object(board._core, "Store", lambda *_: Store(self)):
@@ -235,13 +236,19 @@ def staged(fleet, monkeypatch, worker=Worker, seed=0):
     monkeypatch.setattr(delegate.Delegate, "_serve", lambda _: None)
     monkeypatch.setattr(delegate.Delegate, "_lost", lambda *_: set())
     monkeypatch.setattr(delegate.Delegate, "_stepping", lambda _: {w.name for w in fleet.stepping})
+    monkeypatch.setattr(delegate.Delegate, "_members", hosts_with_workers, raising=False)
     monkeypatch.setattr(Target, "board", lambda *_: fleet.board())
-    for module in agent, crew, delegate, rules, commands:
+    for module in agent, crew, delegate, health, rules, commands:
         monkeypatch.setattr(module, "time", clock)
     for module in agent, crew:
         monkeypatch.setattr(module, "kill_together", kill_together)
         monkeypatch.setattr(module, "kill_strays", forget_joiners)
     return fleet
+
+
+def hosts_with_workers(_, roster):
+    """As if the stored ring had a worker of each seat."""
+    return {host_of(seat.agent) for seat in roster.seats if seat.agent}
 
 
 def forget_joiners(folder, worker="w*"):

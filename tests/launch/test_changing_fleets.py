@@ -1,12 +1,15 @@
 """An operator resizes a fleet and drains it at once, and spares are checked and warmed."""
 
+import shlex
 import signal
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 from hosts import SCRIPT, hosts  # noqa: F401
 from ringsum.tools.cli import hosts as commands
-from staged_fleet import fleet  # noqa: F401
+from ringsum.tools.cli.local_jobs import Target
+from staged_fleet import Claim, Terms, fleet  # noqa: F401
 from support import until
 from test_spares_take_over import fails_from_now_on
 from test_training_under_agents import JOB
@@ -77,6 +80,22 @@ def test_drain_now_takes_seconds_for_a_host_that_hangs(fleet, name):
     assert fleet.now - began < 10 and fleet.training == [*"aaccdd"]
 
 
+def test_drain_finds_a_workers_host_though_hosts_have_names_like_workers(fleet):
+    fleet.start(["w1", "w2", "w3"])
+    assert fleet.command(commands.drain, "w0", now=True) == (0, ["w1 has left job job"])
+
+
+def test_drain_and_hosts_ask_the_ring_for_the_workers_of_one_process_group(fleet, monkeypatch):
+    members = [SimpleNamespace(name=f"w{n}", host="aabbcc"[n]) for n in range(6)]
+    status = SimpleNamespace(ring=SimpleNamespace(members=members))
+    monkeypatch.setattr(Target, "observer", lambda _: SimpleNamespace(look=lambda: status))
+    fleet.terms = Terms(3, 2, 1, 3, 60, 15, Claim("--per-host 1 --processes 2 --group job"))
+    fleet.add("abc")
+    fleet.wait(30)
+    assert fleet.listing()[2] == "      1  b  w2, w3"
+    assert fleet.command(commands.drain, "w2", now=True) == (0, ["b has left job job"])
+
+
 def test_hosts_names_each_hosts_workers_and_calls_no_failed_host_a_spare(fleet):
     _, sick, *_ = fleet.start("abc", "de", per_host=2)
     for worker in sick.workers:
@@ -130,6 +149,16 @@ def test_a_warm_spare_goes_on_in_its_process_unless_it_has_needed_its_rank(hosts
     keys = "RANK", "RINGSUM_NAME", "GROUP_RANK", "RINGSUM_RESTART_COUNT", "RINGSUM_STANDS_IN"
     assert [hosts.variable(key, "d")[0] for key in keys] == ["0", "w0", "0", "1", "1"]
     assert hosts.finish(*"bcd") == [0, 0, 0]
+
+
+def test_a_spare_whose_script_runs_in_a_shell_starts_cold_so_that_the_shell_has_its_rank(hosts):
+    hosts.run("", "--hosts=3", "--warm-spares")
+    hosts.command = ["sh", "-c", f"{shlex.join(hosts.command)} && touch exported-$RANK"]
+    hosts.start_with_spares("abc", "d")
+    until(lambda: "will start cold" in hosts.log("d"))
+    hosts.signal_everything(signal.SIGKILL, "a")
+    hosts.await_steps(*"dbc")
+    assert hosts.finish(*"bcd") == [0, 0, 0] and (hosts.folder / "exported-0").exists()
 
 
 def test_a_spare_that_came_just_before_the_store_was_wiped_reports_again(fleet):

@@ -1,11 +1,14 @@
 """A job that is warned of its time limit ends with the code for a requeue, and requeues itself."""
 
+import os
 import signal
 import subprocess
 from pathlib import Path
 
+import pytest
 from open_bugs import given
 from ringsum.core.errors import LOST
+from ringsum.core.reporting import Pulse
 from staged_fleet import fleet  # noqa: F401
 
 BATCH_SCRIPT = Path(__file__).parents[2] / "examples/fleet/job.sbatch"
@@ -50,6 +53,25 @@ def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warnin
     fleet.stepping[2].exit(-signal.SIGKILL)
     fleet.wait(60)
     assert {host.code for host in hosts} <= {None, 0, LOST, 128 + signal.SIGTERM}
+
+
+@pytest.mark.parametrize(
+    ("code", "steps_for", "has_quit"), [(1, 0, True), (-signal.SIGKILL, 0, False), (1, 20, False)]
+)
+def test_a_worker_has_not_quit_on_a_warning_if_it_was_killed_or_had_gone_on(
+    fleet, code, steps_for, has_quit
+):
+    host, *_ = fleet.start("abc")
+    (worker,) = host.workers
+    worker.warn, worker.handles = lambda _: True, lambda _: True
+    host.agent.warn(signal.SIGUSR1)
+    fleet.wait(steps_for)
+    worker.call(Pulse().note_a_step)
+    for word in host.directory.glob("stepped-*"):
+        os.utime(word, (fleet.now, fleet.now))
+    worker.exit(code)
+    fleet.wait(20)
+    assert (worker.starts, fleet.roster.phase == "running") == (2 - has_quit, not has_quit)
 
 
 def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):

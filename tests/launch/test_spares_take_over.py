@@ -138,6 +138,14 @@ def test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain(flee
     assert (fleet.roster.generation, fleet.roster.failures) == (not has_gone_on, 0)
 
 
+def test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait(fleet):
+    *staying, _ = fleet.start("abc", restarts=0)
+    for host in staying:
+        host.workers[0].ask_to_stop = lambda worker=host.workers[0]: worker.exit(143)
+    drain_and_get_stuck(fleet, has_gone_on=False)
+    assert (fleet.roster.generation, fleet.training) == (1, [*"ab"])
+
+
 def test_a_spare_that_was_killed_leaves_the_list(fleet):
     *_, spare = fleet.start("ab", "c")
     spare.is_silent = True

@@ -42,6 +42,17 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.last_loss())).map_err(to_python)
     }
 
+    /// Its launch's id and generation, and its hosts.
+    fn last_ring(&self, py: Python<'_>) -> PyResult<Option<(u64, u64, Vec<String>)>> {
+        let ring = py.detach(|| self.runtime.block_on(self.observer.last_ring()));
+        Ok(ring.map_err(to_python)?.map(|(launch, hosts)| (launch.id, launch.generation, hosts)))
+    }
+
+    #[staticmethod]
+    fn replace_after() -> PyResult<f64> {
+        Ok(ringsum::Observer::replace_after().map_err(invalid)?.as_secs_f64())
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::desk::{Answer, Order};
 use crate::gone::Word;
-use crate::net::{DialError, Identity, OBSERVER, Patience};
+use crate::net::{DialError, Identity, OBSERVER, Patience, has_ended_on, machine};
 use crate::ordering::Ordering;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
@@ -94,6 +94,32 @@ impl Observer {
         let (view, note) = (self.registry.peek_view().await?, self.registry.note().await?);
         let ended = view.filter(|view| view.run == note.run).zip(note.loss);
         Ok(ended.map(|(view, loss)| (view.launch.generation, view.quorum.workers, loss.workers)))
+    }
+
+    /// The stored ring's launch, and its members' hosts. There are no hosts if a member has ended
+    /// for certain, since that ring then commits nothing more without the store. `None` if the
+    /// store has no view that it can vouch for.
+    pub async fn last_ring(&self) -> Result<Option<(Launch, Vec<String>)>, StoreError> {
+        let (stored, note) = (self.registry.inspect_view().await?, self.registry.note().await?);
+        let Some(view) = stored.view.filter(|_| !stored.may_be_rolled_back) else {
+            return Ok(None);
+        };
+        let hostname = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let has_ended = |it: &Peer| {
+            let ours = machine(&hostname, it.address.ip(), [None, None]);
+            let is_noted = note.closed.iter().chain(&note.failed).any(|&n| n == it.incarnation);
+            is_noted || has_ended_on(ours, it.machine, it.incarnation)
+        };
+        let members = view.members.iter().map(|member| &member.worker);
+        let is_lost = note.run == view.run && note.loss.is_some();
+        let is_broken = is_lost || members.clone().any(has_ended);
+        let hosts = members.filter(|_| !is_broken).map(|it| it.host.clone());
+        Ok(Some((view.launch, hosts.collect())))
+    }
+
+    /// How long the environment has new workers wait for a silent run.
+    pub fn replace_after() -> Result<Duration, crate::Error> {
+        Ok(crate::orders::from_env()?.replace_after)
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -6,15 +6,19 @@ crates/ringsum/src/record says what they hold, and which two workers are given a
 import atexit
 import gzip
 import logging
+import os
 import threading
 import time
 
 from ringsum import _core
+from ringsum.core.reporting import FOLLOWS_AN_ORDER
 from ringsum.core.storage import Storage
 
 logger = logging.getLogger("ringsum")
 
 FOLDER, SUFFIX = "_ringsum/record", ".json.gz"
+ORDERED = ".ordered"
+"""An empty file, named for a run before which the agents had stopped another on purpose."""
 _PAGES_KEPT = 64
 """While the storage fails."""
 _SECONDS_TO_FINISH = 2.0
@@ -29,10 +33,14 @@ class Scribe(threading.Thread):
 
     def run(self) -> None:
         unwritten, has_warned = dict[str, bytes](), False
+        follows_an_order = FOLLOWS_AN_ORDER in os.environ
         while (pages := self._recorder.take()) is not None:
             unwritten = dict([*(unwritten | dict(pages)).items()][-_PAGES_KEPT:])
             try:
                 for name in [*unwritten]:
+                    if follows_an_order:
+                        self._storage.replace(f"{FOLDER}/{name.partition('-')[0]}{ORDERED}", b"")
+                        follows_an_order = False
                     data = gzip.compress(unwritten[name], compresslevel=4)
                     self._storage.replace(f"{FOLDER}/{name}{SUFFIX}", data)
                     del unwritten[name]

@@ -7,17 +7,22 @@ A signal handler may raise at the start of any function, and after any call. So 
 import copy
 import time
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from typing import TypeVar
 
 from ringsum import _core
 from ringsum.core.comparison import report_a_gradient
 from ringsum.core.copies import CopyGuard, ReplayGuard
-from ringsum.core.errors import BadInput, Error, OutcomeUnknown
+from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StepAborted
 from ringsum.core.handle import Handle
 from ringsum.core.outcomes import Outcomes
+from ringsum.core.reporting import Pulse
 from ringsum.core.state import Access
 from ringsum.core.step import Array, Step
 from ringsum.core.tensors import Tensors
 from ringsum.core.unseen import Unseen
+
+T = TypeVar("T")
 
 
 class Rounds:
@@ -33,12 +38,13 @@ class Rounds:
         self.unseen = Unseen(handle)
         self._outcomes = Outcomes(handle.name, tensors, self.unseen)
         self._has_summed = False
+        self.pulse = Pulse()
 
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:
         with self.handle.call():
             if self.handle.core.unclaimed is None:
                 self._before_gradient()
-                self.handle.core.allreduce(arrays, note)
+                self._await(partial(self.handle.core.allreduce, arrays, note))
             self._after_gradient(has_abstained=False)
         return self._hand_over(self._outcome(began, has_gradient=True))
 
@@ -54,7 +60,7 @@ class Rounds:
         began = time.perf_counter()
         with self.handle.call(pending):
             if self.handle.core.unclaimed is None:
-                submit()
+                self._await(submit)
             self._after_gradient(has_abstained=is_empty)
         return self._hand_over(self._outcome(began, has_gradient=not abstains))
 
@@ -68,7 +74,7 @@ class Rounds:
                     if self.handle.core.unclaimed is None:
                         self.copies.undo_change()
                     self.copies.look_away()
-                    if not self.replays.read_missed():
+                    if not self._await(self.replays.read_missed):
                         continue
                     if self.handle.core.unclaimed is None:
                         self.copies.watch()
@@ -93,6 +99,17 @@ class Rounds:
         raw = self.handle.core.unclaimed
         return isinstance(raw, _core.RawError) and raw.culprit is None
 
+    def _await(self, call: Callable[[], T]) -> T:
+        """Agents restart a ring that is stuck. One that is sending a newcomer the model is not."""
+        began = time.monotonic()
+        self.pulse.note_a_call()
+        try:
+            return call()
+        except (StepAborted, OutcomeUnknown):
+            quiet = self.handle.core.seconds_since_transfer()
+            self.pulse.has_waited_in_vain = quiet > time.monotonic() - began
+            raise
+
     def _before_gradient(self) -> None:
         self.may_be_resuming = False
         self.copies.check_gradient()
@@ -111,6 +128,7 @@ class Rounds:
         raw = self.handle.core.unclaimed
         assert raw is not None
         outcome = self._outcomes.make(raw, began)
+        self.pulse.note_a_step()
         if not self._has_summed and isinstance(outcome, Step) and outcome.members:
             self._has_summed = True
             report_a_gradient()

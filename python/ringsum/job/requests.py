@@ -14,7 +14,7 @@ from typing import ClassVar
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
 from ringsum.core import sigterm
-from ringsum.core.reporting import HELD, report
+from ringsum.core.reporting import HELD, REPORTS, report, report_paused
 from ringsum.job.errors import JobError
 from ringsum.job.notes import Flag, Note, Notes
 
@@ -130,7 +130,11 @@ class Requests:
             if self.is_signalled() and not is_pausing():
                 self._left_over.add(Flag.PAUSE if self._signalled_at is None else Flag.SIGNALLED)
         finally:
-            if is_ours and self._signalled_at is None:  # Or a second would cut the exit short.
+            if is_pausing():  # Now, since agents signal whoever has not said that it has paused.
+                report_paused()
+            # One may be on its way, or a second may come, and would cut the exit short.
+            is_awaited = self._signalled_at is not None or (is_pausing() and REPORTS in os.environ)
+            if is_ours and not is_awaited:
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
     def _on_interrupt(self) -> None:

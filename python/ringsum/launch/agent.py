@@ -11,7 +11,7 @@ from functools import partial
 from ringsum.core.errors import LOST, Error
 from ringsum.core.launchers import launch_id
 from ringsum.core.names import some_of
-from ringsum.core.reporting import WORKER
+from ringsum.core.reporting import FOLLOWS_AN_ORDER, WORKER
 from ringsum.launch import rules
 from ringsum.launch.board import Board
 from ringsum.launch.crew import Crew
@@ -20,8 +20,9 @@ from ringsum.launch.health import HealthCheck
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.meeting import MeetingPlace
 from ringsum.launch.process import Output, Process, kill_together, say
-from ringsum.launch.reasons import Cause, Fate, Health
+from ringsum.launch.reasons import Cause, Fate
 from ringsum.launch.roster import (
+    CHANGING,
     CLOSING,
     ENDED,
     FAILING,
@@ -80,6 +81,8 @@ class Agent:
         self._busy_at = self._reminded_at = time.monotonic()
         self._not_stranded_at = time.monotonic()
         self._stuck_ticks = 0
+        self._changed: int | None = None
+        """The last generation that this agent has seen stopped for a change of hosts."""
         self._news_of, self._last_news = "", 0
         env, check = {**os.environ, "RINGSUM_HOST": host}, ["sh", "-c", health_check]
         process = Process(supervisor, "health", check, env, output) if health_check else None
@@ -100,7 +103,6 @@ class Agent:
     def warn(self, number: int) -> None:
         """Passes on a scheduler's warning of a time limit. A signal's handler may call it."""
         if crew := self._crew:
-            crew.warned_until = time.monotonic() + self._grace
             crew.warn(number)
 
     def run(self) -> int:
@@ -141,6 +143,8 @@ class Agent:
     def _follow(self, roster: Roster) -> None:
         if self._name in roster.draining:
             self.leave()
+        if roster.phase == CHANGING:
+            self._changed = roster.generation
         at = roster.seat_of(self._name)
         seat = Seat() if at is None else roster.seats[at]
         if seat.ticket != self._seat.ticket:
@@ -168,14 +172,17 @@ class Agent:
         if self._warm and not (is_wanted and self._warm.generation == roster.generation):
             self._warm.stop()
             self._warm = None
-        if self._warm:
+        if may_be_seated:
+            self._check.tend()
+        if self._warm and self._check.health:
+            self._warm.stop()
+            self._warm = None
+            self._check.doubt()  # The script may have held what the check needs.
+        elif self._warm:
             self._warm.tend(self._say)
         elif self._warms_up and is_wanted and not self._check.health:
-            self._check.stop()
             places = [self._layout.unplaced(n, self._supervisor.directory) for n in self._indices]
             self._warm = WarmWorkers(self._processes(roster, places), roster.generation)
-        elif may_be_seated:
-            self._check.tend()
 
     @property
     def _is_out(self) -> bool:
@@ -247,6 +254,9 @@ class Agent:
         others = [it.claim.allocation for it in roster.earlier if it.opened != 0]
         if others and others[-1] != self._terms.claim.allocation:
             env["_RINGSUM_FOLLOWS"] = str(launch_id(others[-1]))
+        is_first = roster.last_formed < 0 and roster.earlier and roster.earlier[-1].is_held
+        if is_first or self._changed == roster.last_formed == roster.generation - 1:
+            env[FOLLOWS_AN_ORDER] = "1"
         supervisor, command, output = self._supervisor, self._command, self._output
         return [Process(supervisor, own[WORKER], command, env | own, output) for own in places]
 
@@ -302,10 +312,8 @@ class Agent:
         # A scheduler's signal may have come to a worker first.
         is_excused = self._leaves in (Cause.SIGNAL, Cause.WARNING)
         fate = Fate.STOPPED if is_excused and crew.fate == Fate.FAILED else crew.fate
-        # The next generation is chosen once all are done, and must know whether this host is well.
-        is_checking = self._check.health == Health.UNKNOWN and not self._is_out
         return report._replace(
-            fate=Fate.WORKING if is_checking else fate,
+            fate=fate,
             failure=0 if is_excused else crew.failure,
             is_whole=crew.is_whole,
             is_lost=crew.is_lost,
@@ -317,7 +325,6 @@ class Agent:
             stage=crew.progress.stage,
             opened=crew.progress.opened,
             has_finishers=bool(crew.progress.finishers),
-            is_cut_short=crew.is_cut_short and not crew.progress.finishers,
             is_ailing=not crew.is_done and bool(crew.failure or self._hung(self._grace)),
             is_stuck=is_stuck,
             has_a_newcomer=is_stuck and crew.has_a_newcomer,

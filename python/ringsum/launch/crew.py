@@ -27,7 +27,7 @@ from ringsum.core.reporting import (
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Output, Process, kill_together, say
 from ringsum.launch.progress import HAS_PAUSED, Progress
-from ringsum.launch.reasons import After, Fate, is_past_a_job
+from ringsum.launch.reasons import After, Fate, by_blame, is_past_a_job
 
 _FIRST = "w0"
 _LAST_WORDS_SECONDS = 3.0
@@ -40,6 +40,8 @@ _OUTLASTS_A_PAUSE_SECONDS = 30.0
 """One that has not heard of its job's pause by then hangs, and has nothing left to save."""
 _OUTLASTS_A_JOB_SECONDS = 60.0
 """So does one that has not heard of its job's end, and the next job cannot start without it."""
+_QUITS_WITHIN_SECONDS, _QUITS_IN_LOCKSTEP_SECONDS = 10.0, 300.0
+"""One that still steps so long after a warning has chosen to go on."""
 
 
 class Crew:
@@ -61,8 +63,6 @@ class Crew:
         self.is_told_whole = self.is_told_over = False
         self.is_told_paused = self.is_told_of_a_result = self.is_told_of_a_rendezvous = False
         """What other hosts have found."""
-        self.warned_until = -math.inf
-        """Until then, a worker that fails is taken to have saved and quit on a warning."""
         self.code = 0
         """Of the first worker to fail for good, as a shell would give it."""
         self.has_quit_on_a_warning = False
@@ -79,7 +79,8 @@ class Crew:
         self._signalled: set[Process] = set()
         self._warned: dict[Process, bool] = {}
         """Those that have handled a warning, and whether SIGTERM would kill them as they save."""
-        self._closed_at_the_signal: set[Process] = set()
+        self._warned_at = self._warned_until = -math.inf
+        """Meanwhile, a worker that fails may have saved and quit on a warning."""
         self._past_at_a_signal: set[Process] = set()
         """Their own handlers may skip the rest of the script, so code 0 proves nothing."""
         self._paused_at = self._result_at = self._left_behind_at = math.inf
@@ -133,10 +134,6 @@ class Crew:
         return {worker.returncode for worker in self.progress.finishers} == {0}
 
     @property
-    def is_cut_short(self) -> bool:
-        return any(worker.returncode for worker in self._closed_at_the_signal)
-
-    @property
     def has_joined(self) -> bool:
         """Each has called `join`, in some run."""
         return len(self.progress.joiners) == len(self.workers)
@@ -186,8 +183,6 @@ class Crew:
 
     def note_a_signal(self) -> None:
         """It may have gone to the workers too, so this is for its handler."""
-        closed = self.formed - self.progress.in_rings - self._reporting(JOINING, FINISHED)
-        self._closed_at_the_signal = {worker for worker in closed if worker.running}
         self._past_at_a_signal |= {it for it in self._reporting(FINISHED) if it.running}
         for worker in self.workers:
             worker.keep_outputs_open()
@@ -208,6 +203,8 @@ class Crew:
 
     def warn(self, number: int) -> None:
         """Sends a signal to the workers' processes that handle it. It takes no lock either."""
+        self._warned_until = time.monotonic() + self.grace
+        self._warned_at = time.time()
         for worker in self.workers:
             if worker.warn(number):
                 self._warned[worker] = not worker.handles(signal.SIGTERM)
@@ -230,7 +227,7 @@ class Crew:
         self.progress.read(self._waiting)
         if not (self.is_stopping and self.is_paused) and any(map(self._heeds_a_warning, failed)):
             self.has_quit_on_a_warning = True
-            self._deadline = self._deadline or self.warned_until
+            self._deadline = self._deadline or self._warned_until
         is_over = self.is_stopping or self.is_paused or self.progress.finishers
         if not is_over and any(self.is_whole or _asks_for_all(worker) for worker in failed):
             self._lose(_LAST_WORDS_SECONDS if self.is_all_of_the_job else _AWAITS_ORDERS_SECONDS)
@@ -267,13 +264,18 @@ class Crew:
         self.start()
 
     def _heeds_a_warning(self, failed: Process) -> bool:
-        """Not if the warning never came to it, and the others can go on."""
-        has_died_of_it = abs(failed.returncode or 0) % 128 in (signal.SIGUSR1, signal.SIGUSR2)
-        has_had_it = failed in self._warned or has_died_of_it or self.is_whole
-        return has_had_it and time.monotonic() < self.warned_until
+        """Not if the warning never came to it, another signal has killed it, or it had gone on."""
+        if time.monotonic() >= self._warned_until:
+            return False
+        if (code := _as_a_shell_gives(failed.returncode or 0)) > 128:
+            return code - 128 in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
+        # To take a quit for a crash costs little, but in lockstep it kills those that still save.
+        seconds = _QUITS_IN_LOCKSTEP_SECONDS if self.is_whole else _QUITS_WITHIN_SECONDS
+        has_gone_on = self.progress.stepped_at(failed) > self._warned_at + seconds
+        return (failed in self._warned or self.is_whole) and not has_gone_on
 
     def _is_saving(self, worker: Process) -> bool:
-        is_warned = time.monotonic() < self.warned_until
+        is_warned = time.monotonic() < self._warned_until
         return is_warned and (self.is_whole or self._warned.get(worker, False))
 
     def _dismiss_laggards(self) -> None:
@@ -377,11 +379,6 @@ class Crew:
 
     def _reporting(self, *words: str) -> set[Process]:
         return self.progress.reporting(*words)
-
-
-def by_blame(code: int) -> tuple[bool, bool]:
-    """Sorts exit codes. Those that only followed another worker's failure come last."""
-    return code != BROKEN, code == LOST
 
 
 def fate(name: str, code: int) -> str:

@@ -16,7 +16,7 @@ from queue import SimpleQueue
 
 from ringsum import _core
 from ringsum.core.errors import SettingError
-from ringsum.core.launchers import GENERATIONS, rank_in
+from ringsum.core.launchers import GENERATIONS, rank_in, start
 from ringsum.launch import rules
 from ringsum.launch.board import AGENTS_A_BUCKET, Board
 from ringsum.launch.identity import Claim
@@ -46,12 +46,14 @@ class Delegate:
         self._first_roll: int | None = None
         self._launch = ""
         """The identity of this agent's launch. One that was ending when it came is not that."""
-        self._since_roll = self._since_epoch = self._asks_the_ring_at = 0.0
+        self._since_roll = self._since_epoch = self._since_silence = 0.0
+        self._asks_the_ring_at = self._stays_away_for = 0.0
         self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
         self._answers: SimpleQueue[frozenset[str]] = SimpleQueue()
         self._answer: frozenset[str] | None = None
         """Of the ring, for this look alone."""
         self._skipped: frozenset[str] = frozenset()
+        self._is_ring_heard = True
         self._is_closed, self._has_news = False, threading.Event()
         threading.Thread(target=self._serve, name="delegate", daemon=True).start()
 
@@ -103,7 +105,7 @@ class Delegate:
         self._answer = None if self._answers.empty() else self._answers.get()
         if not (roster := self._read()):
             return True
-        if roster.phase == ENDED or not self._offered:
+        if roster.phase == ENDED or not self._offered or self._stays_away_for > 0:
             return False
         report, offered_at = self._offered
         if time.monotonic() - offered_at > self._terms.lost_after:
@@ -149,8 +151,20 @@ class Delegate:
         self._since_roll = self._since_roll + passed if is_same_call else 0
         is_same_epoch = known and known.epoch == found.epoch
         self._since_epoch = self._since_epoch + passed if is_same_epoch else 0
+        self._stays_away_for -= passed
+        if known and found is not known:
+            self._note_absences(known, found)
+        self._since_silence += passed
         self.roster = found
         return found
+
+    def _note_absences(self, known: Roster, found: Roster) -> None:
+        if not (silent := found.silent) <= known.silent:
+            self._since_silence = 0.0
+        was_dropped = self._agent in known.present and self._agent not in found.present
+        if was_dropped and silent and self._agent not in silent:
+            # It would take the seat of one that is back from the same cut, and has yet to say so.
+            self._stays_away_for = self._terms.lost_after + self.period
 
     def _own_end(self, found: Roster) -> Roster | None:
         """The last roster of this agent's launch, if that has ended."""
@@ -191,6 +205,12 @@ class Delegate:
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
         ages, lost = (self._since_roll, self._since_epoch), partial(self._lost, roster)
         sight = rules.Sight(reports, *ages, self._stepping, lost, self._skipped, self.period)
+        self._since_silence *= not self._answer
+        sight = sight._replace(
+            is_ring_heard=self._is_ring_heard,
+            members=partial(self._members, roster),
+            since_silence=self._since_silence,
+        )
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
 
@@ -203,6 +223,20 @@ class Delegate:
         seats = {rank * roster.size // workers for rank in ranks if rank is not None}
         return seats & {*range(len(roster.seats))}
 
+    def _members(self, roster: Roster) -> set[str] | None:
+        own = start(roster.generation, lockstep=False)
+        try:
+            ring = self._observer().last_ring()
+        except PermissionError:  # It is of a run with another secret, and so not of this launch.
+            return set()
+        if not ring:
+            return None
+        launch, generation, hosts = ring
+        is_earlier = generation % GENERATIONS < roster.generation
+        # Slurm has ended the run that it has requeued.
+        is_earlier |= launch == own.launch and generation < own.generation
+        return set() if is_earlier else {*hosts}
+
     def _stepping(self) -> frozenset[str] | None:
         """The ring may be slow to answer, so its answer is for the next survey, which it starts.
 
@@ -214,13 +248,15 @@ class Delegate:
         return self._answer
 
     def _ask_the_ring(self) -> None:
-        members: frozenset[str] = frozenset()
+        members, is_heard = frozenset[str](), False
         with suppress(ConnectionError, PermissionError):
             status = json.loads(self._observer().look())
-            if status["ring"] and status["metrics"] and not status["metrics"]["blocked"]:
+            is_heard = bool(status["ring"] and status["metrics"])
+            if is_heard and not status["metrics"]["blocked"]:
                 members = frozenset(member["name"] for member in status["ring"]["members"])
                 skips = [step["skipped"] for step in status["metrics"]["recent"]]
                 self._skipped = members.intersection(*skips) if skips else frozenset()
+        self._is_ring_heard = is_heard
         self._answers.put(members)
         self._asks_the_ring_at = time.monotonic() + max(1, self._crowd / 2)
         self._has_news.set()

@@ -32,6 +32,10 @@ class Claim(NamedTuple):
         return self.shape, self.launch
 
     @property
+    def is_one_group(self) -> bool:
+        return " --group job" in self.shape
+
+    @property
     def srun(self) -> tuple[str, str]:
         return self.allocation, self.step
 

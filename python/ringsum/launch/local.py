@@ -37,6 +37,8 @@ def run(crew: Crew, supervisor: Supervisor, look: Look) -> int:
     """Tends a crew to its end, and returns its code."""
     crew.tend()
     while not crew.is_done:
+        if crew.has_quit_on_a_warning:
+            crew.ask_to_stop(crew.grace, spares_savers=True)
         if not crew.is_lost and _is_stranded(crew, look):
             ended = (worker.name for worker in crew.workers if not worker.running)
             crew.say(f"no ring can form without {some_of(ended)}, so the others are ended")

@@ -1,8 +1,10 @@
 """How far a host's scripts have come, by what they report in their launcher's folder."""
 
+import math
 import os
 import shutil
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from ringsum.core import reporting
@@ -54,6 +56,12 @@ class Progress:
         """Those that are still in the ring of one job, though others have come to the next."""
         early = {it for it, (_, stage) in self._entered.items() if stage + 2 <= self.stage}
         return early and early & self.in_rings
+
+    def stepped_at(self, worker: Process) -> float:
+        """When it last said that it had made a step, as a Unix time."""
+        with suppress(FileNotFoundError):
+            return (self._folder / f"{reporting.STEPPED}{worker.name}").stat().st_mtime
+        return -math.inf
 
     def holds(self, word: str) -> bool:
         return (self._folder / word).exists()

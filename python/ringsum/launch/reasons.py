@@ -6,7 +6,7 @@ Exit codes are made from these here, and the rules read none back.
 from collections.abc import Iterable
 from enum import Enum
 
-from ringsum.core.errors import LOST
+from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import some_of
 
 
@@ -64,6 +64,17 @@ def exit_code(result: Result, failure: int) -> int:
     if result in (Result.INTERRUPTED, Result.HELD):
         return LOST
     return failure if result == Result.FAILED else 0
+
+
+def by_blame(code: int) -> tuple[bool, bool]:
+    """Sorts exit codes. Those that only followed another worker's failure come last."""
+    return code != BROKEN, code == LOST
+
+
+def worst(codes: Iterable[int]) -> int:
+    """A job's code, from its workers'. 75 says that it has paused, so a failure never has it."""
+    code = min(filter(None, codes), key=by_blame, default=0)
+    return 1 if code == LOST else code
 
 
 def succeeds_without(workers: Iterable[str]) -> str:

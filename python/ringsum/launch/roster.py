@@ -13,6 +13,7 @@ GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
 FAILING, CHANGING, PAUSING = STOPS = "failing", "changing", "pausing"
 """The phases in which a generation is stopped: killed, or signalled so that it may save."""
 
+SPARE = "spare"
 _NEWS_KEPT = 12
 _OUTCOMES_KEPT = 32
 
@@ -30,6 +31,8 @@ class Terms(NamedTuple):
     names: frozenset[str] = frozenset()
     is_requeued: bool = False
     after: After = After.ALL
+    replace_after: float = 600.0
+    """RINGSUM_REPLACE_AFTER, which outlasts a ring's lease."""
 
 
 class Report(NamedTuple):
@@ -64,7 +67,7 @@ class Report(NamedTuple):
     has_finishers: bool = False
     """Some have come past the `Job` that ends at that stage."""
     is_cut_short: bool = False
-    """A signal has ended one that had closed its ring."""
+    """Unused. It keeps the places of the rest, so that 0.3.0's agents can read and refuse it."""
     is_ailing: bool = False
     """One has failed for good, or the ring has long gone on without it."""
     is_stuck: bool = False
@@ -81,6 +84,10 @@ class Report(NamedTuple):
     @property
     def is_done(self) -> bool:
         return self.fate != Fate.WORKING
+
+    @property
+    def ip(self) -> str:
+        return self.address.rpartition(":")[0]
 
 
 class Seat(NamedTuple):
@@ -253,6 +260,23 @@ class Roster:
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)
+
+    @property
+    def silent(self) -> set[str]:
+        """The agents that have a seat, and are not present."""
+        return {seat.agent for seat in self.seats} - {"", *self.present}
+
+    def standing(self, agent: str, report: Report | None) -> tuple[str, str]:
+        """Of a host without a seat: a word, and what may follow its name."""
+        if agent in self.draining or (report and report.leaves):
+            return "leaves", ""
+        if report and report.has_given_up:
+            return "failed", ", and takes no place until its agent is restarted"
+        if report and report.health:
+            return "unfit", f": {Health(report.health).value}"
+        if agent in self.benched:
+            return "failed", ", and takes a place only if no spare is left"
+        return SPARE, ""
 
     def workers_at(self, seats: Iterable[int]) -> set[str]:
         return {f"w{at * self.per_host + n}" for at in seats for n in range(self.per_host)}

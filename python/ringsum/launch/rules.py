@@ -2,7 +2,10 @@
 
 A generation gives seats to some agents, and the rest are spares. While a ring goes on, a seat
 that falls free goes to a spare. Otherwise the generation is stopped, and once all its workers have
-ended or their agents are silent, another starts on the hosts that are left.
+ended or their agents are silent, another starts on the hosts that are left. Silence is no proof
+that a ring has stopped, so silent agents keep their seats while theirs may be stepping.
+
+A generation keeps all its seats, so that each rank is accounted for at its end.
 
 Past a `Job`, a launch succeeds if the scripts that `--after` names have run to their end. Otherwise
 all start again on the hosts that are left, as one of `--restarts`, or the launch ends.
@@ -15,11 +18,11 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
+from functools import cached_property
 from typing import NamedTuple
 
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.names import by_number, some_of
-from ringsum.launch.crew import by_blame
 from ringsum.launch.identity import Claim
 from ringsum.launch.reasons import (
     After,
@@ -31,6 +34,7 @@ from ringsum.launch.reasons import (
     run_again,
     succeeds_without,
     unfinished,
+    worst,
 )
 from ringsum.launch.roster import (
     CHANGING,
@@ -71,6 +75,12 @@ class Sight(NamedTuple):
     skipped: Set[str] = frozenset()
     """The members that none of the ring's recent steps has counted."""
     period: float = 0.0
+    is_ring_heard: bool = True
+    """Whether any member has answered, so that `stepping` is the ring's own word."""
+    members: Callable[[], Set[str] | None] = lambda: None
+    """The hosts of a stored ring that could step without the store. None if that may not know."""
+    since_silence: float = 0.0
+    """Since a seat last fell silent, or the ring was last seen to step."""
 
 
 def patience(terms: Terms, roster: Roster) -> float:
@@ -95,12 +105,12 @@ class _Decision:
         is_answered = self._take_answers()
         if roster.epoch == epoch and self.present and self.present <= self.reports.keys():
             own = [self.reports[agent] for agent in self.present.difference(roster.waiting)]
-            if own and self._is_abandoned(own):
+            if own and self._is_abandoned(own) and not self._may_step_unseen:
                 roster.identity = "abandoned"  # These have run nothing, so its end is not theirs.
                 return self._next_launch()
             if any(report.claim == self.terms.claim for report in own):
                 self._go_on(own, is_answered)
-            elif not own or self._blocks_a_whole_launch():
+            elif (not own and not self._may_step_unseen) or self._blocks_a_whole_launch():
                 return self._next_launch()
         if is_answered and self._needs_a_roll_call(has_changed=roster.epoch != epoch):
             roster.roll += 1
@@ -117,7 +127,7 @@ class _Decision:
             self._gather(is_answered)
         elif roster.phase == RUNNING:
             self._run()
-        elif is_answered and all(map(self._has_ended, roster.seats)):
+        elif is_answered and all(map(self._has_ended, roster.seats)) and not self._may_step_unseen:
             self._conclude()
 
     # ---- Who is there
@@ -182,6 +192,50 @@ class _Decision:
         members = self.sight.stepping()
         return members is None or members >= self.roster.workers_at(seats)
 
+    @cached_property
+    def _may_step_unseen(self) -> bool:
+        """Whether silent agents' workers may be stepping, on the other side of a cut.
+
+        A ring needs the store to go on without any of its members. So it has stopped once one
+        member has, or else when its lease has run out.
+        """
+        roster, sight = self.roster, self.sight
+        if not (silent := self._unaccounted()) or roster.has_paused or roster.has_a_result:
+            return False
+        if (members := sight.members()) is None:
+            if roster.last_formed != roster.generation and not self._have_any_joined():
+                return False
+            # In lockstep all are members. Otherwise the others may all have been evicted.
+            members = {host_of(seat.agent) for seat in roster.seats} if roster.is_whole else silent
+        seated = {seat.agent: self._report(seat) for seat in roster.seats if seat.agent}
+        if 2 * sum(bool(report.leaves) for report in seated.values()) > len(seated):
+            return False  # As a scheduler ends a job: by SIGTERM to all, and then by SIGKILL.
+        stepping = {
+            host_of(agent)
+            for agent, report in seated.items()
+            if report.is_in_a_ring and not report.is_stuck and agent in self.present
+        }
+        if not members or members & ({*map(host_of, self.present | {*seated})} - silent - stepping):
+            return False
+        return sight.since_silence <= self.terms.replace_after or sight.stepping() != set()
+
+    def _unaccounted(self) -> set[str]:
+        """The hosts of silent seats, but for those that have had another agent since."""
+        if not (silent := [it.agent for it in self.roster.seats if self._is_silent(it)]):
+            return set()
+        here = {(host_of(it), self.reports[it].ip) for it in self.present & self.reports.keys()}
+        names = {host for host, _ in here}
+
+        def is_back(agent: str) -> bool:
+            """Another machine under the old name proves nothing."""
+            last = self.reports.get(agent)  # The store may have lost it.
+            return (host_of(agent), last.ip) in here if last else host_of(agent) in names
+
+        return {host_of(agent) for agent in silent if not is_back(agent)}
+
+    def _have_any_joined(self) -> bool:
+        return any(self._report(seat).has_joined for seat in self.roster.seats)
+
     def _is_abandoned(self, own: list[Report]) -> bool:
         """All of the last launch were killed, and these agents have come since."""
         roster, reports = self.roster, self.reports
@@ -238,7 +292,7 @@ class _Decision:
                 roster.has_a_result = False
                 self._enter(RUNNING)
         joining = sum(report.is_stuck and not report.is_in_a_ring for report in reports)
-        roster.is_at_a_rendezvous = 2 * joining >= len(reports) > 0
+        roster.is_at_a_rendezvous = 2 * joining >= sum(bool(it.agent) for it in roster.seats) > 0
         roster.has_paused |= any(report.is_paused for report in reports)
         asked = {report.pause for report in reports}
         if Cause.ORDER in asked:
@@ -310,10 +364,12 @@ class _Decision:
         staying = [report for report in seats.values() if not report.leaves]
         failed = [report for report in staying if report.failure or report.is_lost]
         succeeded = [report for report in staying if report.fate == Fate.FINISHED]
+        vacant = [at for at, seat in enumerate(roster.seats[: roster.size]) if not seat.agent]
+        is_shrunken = any(at >= self.most for at in vacant)
         # Without restarts, spares are held back until the script comes to its next job.
-        vacant = min(roster.size, self.most) - len(seats)
-        is_fillable = not self.terms.restarts and 0 < vacant <= len(self._spares())
-        is_short = (vacant > 0 and not is_fillable) or any(map(self._is_silent, seats))
+        is_fillable = not self.terms.restarts and 0 < len(vacant) <= len(self._spares())
+        is_short = any(at < self.most for at in vacant) and not is_fillable
+        is_short |= any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
         is_warned = any(report.leaves == Cause.WARNING for report in seats.values())
         # Past a `Job` nobody needs the others, which may be exporting.
@@ -322,6 +378,8 @@ class _Decision:
         if any(r.fate == Fate.FINISHED and self._has_finishers(r) for r in seats.values()):
             roster.has_a_result = True
             self._enter(CLOSING)
+        elif not is_live and self._may_step_unseen:
+            self._refill(may_seat=False)
         elif leaving and (roster.is_whole or is_warned or not can_spare):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
         elif roster.has_paused:
@@ -332,8 +390,10 @@ class _Decision:
             self._enter(CLOSING)
         elif not is_live and (failed or is_short):
             self._enter(FAILING)
-        elif is_live and self._needs_a_resume():
-            self._enter(FAILING, "its ring cannot go on, and its lost workers will not be back")
+        elif not is_live and is_shrunken:
+            self._enter(CHANGING, "the job has shrunk, so all workers start again at its new size")
+        elif is_live and (phase := self._phase_of_a_resume()):
+            self._enter(phase, "its ring cannot go on, and its lost workers will not be back")
         elif (is_live or is_fillable) and not roster.is_whole:
             self._refill()
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
@@ -345,17 +405,20 @@ class _Decision:
     def _has_enough(self) -> bool:
         return len(self._fit(self.roster.present)) >= self.least
 
-    def _needs_a_resume(self) -> bool:
+    def _phase_of_a_resume(self) -> str | None:
         """A ring waits for lost members that might be going on without it. Only agents know that
         those will not be back, since they have left, or new workers have their names."""
         seats = self.roster.seats
         reports = [self._report(seat) for seat in seats if seat.agent in self.present]
-        missed = sum(seat.is_missed and not seat.agent for seat in seats)
-        is_hopeless = len(reports) + missed == len(seats) and all(it.is_stuck for it in reports)
-        may_restart = self.roster.failures < self.terms.restarts
-        return (
-            is_hopeless and may_restart and (missed > 0 or any(it.has_a_newcomer for it in reports))
-        )
+        is_missed = any(seat.is_missed and not seat.agent for seat in seats)
+        is_due = is_missed or any(report.has_a_newcomer for report in reports)
+        if not (is_due and all(it.is_stuck for it in reports)) or self._may_step_unseen:
+            return None
+        if any(map(self._is_silent, seats)) and not self._has_enough():
+            return None  # Only their return can help.
+        if self.roster.failures < self.terms.restarts:
+            return FAILING
+        return CHANGING if is_missed else None  # An order or a warned preemption costs no restart.
 
     def _may_restart_to_grow(self) -> bool:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait
@@ -368,9 +431,9 @@ class _Decision:
             return []
         return sorted(self._fit(roster.spares), key=lambda agent: agent in roster.benched)
 
-    def _refill(self) -> None:
-        """A silent agent keeps its seat while its workers step, or no spare could take it."""
-        roster, spares = self.roster, self._spares()
+    def _refill(self, *, may_seat: bool = True) -> None:
+        """A silent agent keeps its seat while its workers may step, or no spare could take it."""
+        roster, spares = self.roster, self._spares() if may_seat else []
         seats = roster.seats + [Seat()] * min(len(spares), self.wanted - len(roster.seats))
         for at, seat in enumerate(seats):
             seat = self._vacated(at, seat, has_a_spare=bool(spares))
@@ -400,15 +463,21 @@ class _Decision:
                 return seat  # The job may have to stop, and then this host's cause counts.
             roster.is_signalled |= is_silent
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
-            has_cut_an_export = report.is_cut_short and at == 0
-            owed = _FAILED * has_cut_an_export if report.leaves else report.failure or _FAILED
+            # The ring makes up for a rank that was told to go, but not for rank 0's last save.
+            is_excused = at > 0 and (report.leaves or at >= self.most)
+            owed = 0 if is_excused else report.failure or _FAILED
             return free._replace(owed=owed, left_for=report.leaves, is_missed=not stands_in)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
             return free._replace(owed=report.failure)
-        if is_silent and (has_a_spare or at >= self.most) and not self._are_stepping([at]):
-            return free._replace(owed=_FAILED)
+        if is_silent and (has_a_spare or at >= self.most) and self._is_out_of_the_ring(at):
+            return free._replace(owed=_FAILED * (at < self.most))
         return seat
+
+    def _is_out_of_the_ring(self, at: int) -> bool:
+        return not self._are_stepping([at]) and (
+            self.sight.is_ring_heard or not self._may_step_unseen
+        )
 
     def _relieve(self, seats: list[Seat], spares: int) -> None:
         """Hosts with a worker that does no work give way to so many spares with no such record."""
@@ -428,8 +497,6 @@ class _Decision:
 
     def _shrink(self, seats: list[Seat]) -> None:
         """The last seats go. A `Job` pauses if half its workers leave at once, so fewer do."""
-        while len(seats) > self.most and not seats[-1].agent:
-            seats.pop()
         taken = [at for at, seat in enumerate(seats) if seat.agent]
         if is_past_a_job(self.roster.stage) or any(seat.is_relieved for seat in seats):
             return
@@ -444,7 +511,7 @@ class _Decision:
         reports = [self._report(seat) for seat in roster.seats]
         causes = {report.leaves for report in reports} - {Cause.NONE}
         is_past = is_past_a_job(roster.stage)
-        if is_past and (failure := _worst(it.failure for it in reports if self._has_finishers(it))):
+        if is_past and (failure := worst(it.failure for it in reports if self._has_finishers(it))):
             self._fail(failure, "a worker failed after the last checkpoint")
         elif is_past and not self._owing():
             if lost := self._unfinished():
@@ -453,20 +520,32 @@ class _Decision:
         elif roster.phase == CLOSING and not is_past and (not causes or self._has_enough()):
             codes = {seat: self._final_code(seat) for seat in roster.seats}
             hosts = some_of(host_of(s.agent) or s.last_host for s, code in codes.items() if code)
-            if failure := _worst(codes.values()):
-                self._fail(failure, f"the workers of {hosts} did not finish")
+            why = f"the workers of {hosts} did not finish"
+            if roster.last_formed != roster.generation and self._have_any_joined():
+                ended = (s.agent for s in roster.seats if self._report(s).fate == Fate.FINISHED)
+                why = f"no ring can form without {_hosts(ended)}, where the command exited with 0"
+            if failure := worst(codes.values()):
+                self._fail(failure, why)
             else:
                 self._end(Result.SUCCEEDED)
+        elif roster.phase == FAILING and causes:
+            self._enter(CHANGING)  # The news of a signal has come after that of its effect.
         elif self.sight.since_epoch < SIGNAL_SPREADS_SECONDS and roster.phase != FAILING:
             pass  # Spares may yet be signalled too.
         elif roster.has_paused and self._is_held():
             self._end(Result.HELD, "it has saved and paused")
         elif Cause.WARNING in causes:
             self._end(Result.INTERRUPTED, "its workers have quit on a warning")
+        elif self._awaits_health_checks():
+            pass
         elif is_past:
             self._restart_past_a_job(reports, causes)
         elif self._may_start_again(reports):
             self._start_again(reports, causes)
+
+    def _awaits_health_checks(self) -> bool:
+        present = self.roster.present
+        return len(self._fit(present)) < self.wanted and bool(self._fit(present, Health.UNKNOWN))
 
     def _unfinished(self) -> list[int]:
         seats = enumerate(self.roster.seats)
@@ -483,10 +562,14 @@ class _Decision:
         owing = [roster.seats[at] for at in self._owing()]
         why = f"its {unfinished(host_of(seat.agent) or seat.last_host for seat in owing)}"
         causes = {*causes, *(seat.left_for for seat in owing if not seat.agent)} - {Cause.NONE}
-        failure = _worst(self._report(it).failure if it.agent else it.failure for it in owing)
+        failure = worst(self._report(it).failure if it.agent else it.failure for it in owing)
         self._forgive()
         may_restart = roster.failures < terms.restarts and failure != BROKEN
-        if may_restart and len(fit) >= self.least:
+        if min(self._owing()) >= self.most and len(fit) >= self.least:
+            roster.restart_count += 1
+            roster.tell(f"{why}; all workers start again at the job's new size")
+            self._start(fit)
+        elif may_restart and len(fit) >= self.least:
             roster.failures += 1
             roster.restart_count += 1  # That tells the `Job` to stay finished.
             roster.benched = [*roster.benched, *(seat.agent for seat in owing)]
@@ -503,10 +586,13 @@ class _Decision:
             self._fail(failure or _FAILED, f"{why}. {advice}")
 
     def _final_code(self, seat: Seat) -> int:
+        """Workers that were killed as they waited are excused only by a ring that did the job."""
         report = self._report(seat)
         owed = 0 if report.has_formed else seat.owed
         was_stranded = report.has_joined and not report.has_formed
-        is_cut_off = report.leaves and report.fate == Fate.STOPPED and not was_stranded
+        has_had_a_ring = self.roster.last_formed == self.roster.generation
+        is_excused = has_had_a_ring and (was_stranded or not report.leaves)
+        is_cut_off = report.fate == Fate.STOPPED and not is_excused
         return _FAILED if self._is_silent(seat) or is_cut_off else report.failure or owed
 
     def _is_held(self) -> bool:
@@ -519,11 +605,12 @@ class _Decision:
     def _may_start_again(self, reports: list[Report]) -> bool:
         """Counts a failure of the generation, and ends the launch if it is one too many."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
-        code = _worst(report.failure for report in reports) or _FAILED
+        code = worst(report.failure for report in reports) or _FAILED
         is_signalled = any(report.leaves for report in reports)
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
-        roster.restart_count += any(r.has_formed or (r.failure and has_failed) for r in reports)
+        has_had_a_ring = roster.last_formed == roster.generation
+        roster.restart_count += has_had_a_ring or (has_failed and any(r.failure for r in reports))
         self._forgive()
         if has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]
@@ -551,7 +638,7 @@ class _Decision:
         elif causes:
             self._stop(causes, f"{len(fit)} hosts would be left, and it needs {least}")
         elif any(report.has_given_up and report.failure for report in reports):
-            failure = _worst(report.failure for report in reports)
+            failure = worst(report.failure for report in reports)
             self._fail(failure, "the workers of too many hosts have used up their restarts")
         else:
             roster.seats, roster.roll_of_the_stop = [], roster.roll
@@ -592,12 +679,6 @@ class _Decision:
         self.roster.phase, self.roster.epoch = phase, self.roster.epoch + 1
         if line:
             self.roster.tell(line)
-
-
-def _worst(codes: Iterable[int]) -> int:
-    """As the job's code, 75 says that it has paused, so a failure never has it."""
-    code = min(filter(None, codes), key=by_blame, default=0)
-    return _FAILED if code == LOST else code
 
 
 def _in_order(agent: str) -> tuple[tuple[int, str], str]:

@@ -18,7 +18,7 @@ class WarmWorkers:
             self._processes.remove(ended)
             say(
                 f"{fate(ended.name, ended.returncode or 0)} as a warm spare, so it will start "
-                "cold. A warm spare's script must not need its rank before it runs its job"
+                "cold. Its script must be the command itself, and need no rank before its job"
             )
 
     def take(self, workers: list[Process]) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import replace
 from typing import Annotated
@@ -11,11 +12,10 @@ import typer
 from ringsum.core.errors import Error
 from ringsum.core.names import some_of
 from ringsum.launch.board import Board
-from ringsum.launch.reasons import Health
-from ringsum.launch.roster import ENDED, RUNNING, Report, Roster, host_of
+from ringsum.launch.roster import ENDED, RUNNING, Roster, Seat, host_of
 from ringsum.tools.cli import options
 from ringsum.tools.cli.local_jobs import Target
-from ringsum.tools.watch import Observer
+from ringsum.tools.watch import Observer, State
 
 _LOOK_EVERY_SECONDS = 0.5
 _HELD = 76
@@ -54,12 +54,14 @@ def hosts(
         return _say_gone(board, target.observer(), options.host_names(gone, "--gone"))
     silent, reports = _call_the_roll(board, roster := _roster(board)), board.reports(roster)
     typer.echo(f"job {board.job}: {roster.phase}, in generation {max(0, roster.generation)}")
-    for at, seat in enumerate(roster.seats):
+    for at, (seat, workers) in enumerate(zip(roster.seats, _workers(roster, target), strict=True)):
+        if not seat.agent and 0 < roster.resized_to <= at:
+            continue
         is_silent = seat.agent in silent or (seat.agent and seat.agent not in roster.present)
         host = f"{host_of(seat.agent) or '(free)'}{' (silent)' if is_silent else ''}"
-        typer.echo(f"{at:>7}  {host}  {some_of(roster.workers_at([at]))}")
+        typer.echo(f"{at:>7}  {host}  {some_of(workers)}")
     for agent in roster.spares:
-        kind, why = _standing(agent, reports.get(agent), roster)
+        kind, why = roster.standing(agent, reports.get(agent))
         typer.echo(f"{kind:>7}  {host_of(agent)}{' (silent)' if agent in silent else ''}{why}")
     for agent in roster.waiting:
         typer.echo(f"  waits  {host_of(agent)}, for another launch")
@@ -74,28 +76,44 @@ def hosts(
     raise typer.Exit(_HELD if ends[-1].is_held else ends[-1].code)
 
 
-def _standing(agent: str, report: Report | None, roster: Roster) -> tuple[str, str]:
-    """Of a host without a seat."""
-    if agent in roster.draining or (report and report.leaves):
-        return "leaves", ""
-    if report and report.has_given_up:
-        return "failed", ", and takes no place until its agent is restarted"
-    if report and report.health:
-        return "unfit", f": {Health(report.health).value}"
-    if agent in roster.benched:
-        return "failed", ", and takes a place only if no spare is left"
-    return "spare", ""
+def _workers(roster: Roster, target: Target) -> list[set[str]]:
+    """Of each seat. In one process group the script says what a worker is, so the ring is asked."""
+    if not roster.claim.is_one_group:
+        return [roster.workers_at([at]) for at in range(len(roster.seats))]
+    by_host, ring = defaultdict[str, set[str]](set), target.observer().look().ring
+    for member in ring.members if ring else ():
+        by_host[member.host].add(member.name)
+    return [by_host[host_of(seat.agent)] for seat in roster.seats]
 
 
 def _say_gone(board: Board, observer: Observer, hosts: list[str]) -> None:
+    """If the ring cannot go on without them, the word still ends the agents' wait."""
     is_done, words = observer.native.say_gone([], hosts, _GONE_SECONDS)
-    if not is_done:
-        raise Error(f"job {board.job} cannot go on without {some_of(hosts)}: {words}")
+    refusal = Error(f"job {board.job} cannot go on without {some_of(hosts)}: {words}")
+    if not is_done and (seen := observer.look()).metrics and seen.state is not State.BLOCKED:
+        raise refusal
     while roster := board.roster():  # An agent that was only stalled must not come back.
         known = {*roster.present, *(seat.agent for seat in roster.seats)}
-        if board.replace(_draining(roster, [it for it in known if host_of(it) in hosts], now=True)):
-            break
+        gone = {agent for agent in known if host_of(agent) in hosts}
+        if not is_done:
+            if roster.phase == ENDED or not gone & roster.silent:
+                break
+            gone &= roster.silent
+            seats = [_freed(seat) if seat.agent in gone else seat for seat in roster.seats]
+            roster = replace(roster, seats=seats, roll_of_the_stop=roster.roll + 1)
+            roster.tell(f"`ringsum hosts --gone` has named {some_of(map(host_of, gone))}")
+        if board.replace(_draining(roster, [*gone], now=True)):
+            restart = (
+                f"the agents no longer wait for {some_of(map(host_of, gone))}, and start again"
+            )
+            return typer.echo(words if is_done else restart)
+    if not is_done:
+        raise refusal
     typer.echo(words)
+
+
+def _freed(seat: Seat) -> Seat:
+    return Seat(owed=1, last_host=host_of(seat.agent), is_missed=True)
 
 
 def _draining(roster: Roster, agents: list[str], *, now: bool) -> Roster:
@@ -136,8 +154,9 @@ def drain(
     board, agents = target.board(), list[str]()
     while not agents:
         roster = _running(board)
-        for at, seat in enumerate(roster.seats) if host not in map(host_of, roster.present) else ():
-            host = host_of(seat.agent) if seat.agent and host in roster.workers_at([at]) else host
+        if host not in map(host_of, {*roster.present, *roster.silent}):
+            seats = zip(roster.seats, _workers(roster, target), strict=True)
+            host = next((host_of(it.agent) for it, own in seats if it.agent and host in own), host)
         if not (found := [agent for agent in roster.present if host_of(agent) == host]):
             known = some_of(map(host_of, roster.present))
             raise Error(f"job {board.job} has no host {host}. Its hosts are {known}")

@@ -26,7 +26,7 @@ from ringsum.launch.identity import Claim, this_boot
 from ringsum.launch.meeting import meeting_at
 from ringsum.launch.printer import Printer
 from ringsum.launch.process import Output, Process
-from ringsum.launch.reasons import After, run_again, succeeds_without, unfinished
+from ringsum.launch.reasons import After, run_again, succeeds_without, unfinished, worst
 from ringsum.launch.replica import reserve_a_port
 from ringsum.launch.roster import Terms
 from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
@@ -175,6 +175,7 @@ def run(
             names=frozenset(options.host_names(names, "--names")),
             is_requeued=is_restart(),
             after=after,
+            replace_after=_replace_after(),
         )
         agent = Agent(
             command,
@@ -188,8 +189,7 @@ def run(
             health_check=health_check,
             warms_up=warm_spares,
         )
-        # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
-        _hear_signals(agent.leave, agent.warn, is_impatient=lambda number: number == signal.SIGINT)
+        _hear_signals(agent.leave, agent.warn)
         found_by = zip(local_jobs.VARIABLES, (board.url, board.job, board.secret), strict=True)
         local_jobs.publish(supervisor.directory, dict(found_by))
         raise typer.Exit(agent.run())
@@ -218,9 +218,9 @@ def _run_here(
 
         def stop(_: int) -> None:
             crew.ask_to_stop(grace)
-            crew.say(f"workers have {grace:g} s to end, or signal again")
+            crew.say(f"workers have {grace:g} s to end; a second Ctrl-C kills them")
 
-        heard = _hear_signals(stop, crew.warn, is_impatient=lambda _: True)
+        heard = _hear_signals(stop, crew.warn)
         local_jobs.publish(folder, env)
         crew.start()
         code = local.run(crew, supervisor, lambda: local.look(store.url, job, secret))
@@ -228,13 +228,20 @@ def _run_here(
         lost = [worker for worker in crew.workers if worker.returncode]
         if owing := [worker.name for worker in lost if crew.is_needed(worker)]:
             crew.say(f"the {unfinished(owing)}. {run_again(has_rank_0='w0' not in owing)}")
-            return 1 if code in (0, LOST) else code
+            return worst([code]) or 1
         if lost:
             crew.say(succeeds_without(worker.name for worker in lost))
         return 0
-    if crew.is_paused:
+    if crew.is_paused or crew.has_quit_on_a_warning:
         return LOST
-    return 128 + heard[0][0] if heard else code
+    return 128 + heard[0][0] if heard else worst([code])
+
+
+def _replace_after() -> float:
+    try:
+        return _core.Observer.replace_after()
+    except ValueError as error:
+        raise SettingError(str(error)) from None
 
 
 def _board() -> Board:
@@ -247,7 +254,7 @@ def _board() -> Board:
 
 
 def _hear_signals(
-    stop: Callable[[int], None], warn: Callable[[int], None], is_impatient: Callable[[int], bool]
+    stop: Callable[[int], None], warn: Callable[[int], None]
 ) -> list[tuple[int, float]]:
     """Returns a list that holds each signal to end, once it has come, with its time."""
     heard: list[tuple[int, float]] = []
@@ -256,7 +263,8 @@ def _hear_signals(
         heard.append((number, now := time.monotonic()))
         if len(heard) == 1:
             stop(number)
-        elif now > heard[0][1] + _ECHO_SECONDS and is_impatient(number):
+        elif number == signal.SIGINT and now > heard[0][1] + _ECHO_SECONDS:
+            # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
             sys.exit(128 + number)
 
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):

@@ -79,6 +79,8 @@ def _in_turn(runs: list[Run]) -> Iterator[Ending]:
         kept = np.searchsorted(run.rounds["time"], later.rounds["time"][0], "right")
         run.rounds = {key: column[:kept] for key, column in run.rounds.items()}
         ending, later.began = of_ending(run), max(later.began, run.rounds["time"][-1])
+        if later.follows_an_order:  # Whichever worker it lost first, all were told to end.
+            ending = Ending(ending.time, True, Culprit((), "its agents stopped it"))
         yield ending._replace(time=min(ending.time, later.began))
     yield of_ending(runs[-1])
 

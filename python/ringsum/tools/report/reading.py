@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from ringsum.checkpoints.log import NAME, Log, place_of
 from ringsum.core.errors import Error
-from ringsum.core.record import FOLDER, SUFFIX
+from ringsum.core.record import FOLDER, ORDERED, SUFFIX
 from ringsum.core.storage import Storage, storage_at
 
 Column = NDArray[Any]
@@ -63,6 +63,8 @@ class Run:
     events: list[Event]
     resumed: str | None = None
     """The checkpoint from which it began, if the folder's log says so."""
+    follows_an_order: bool = False
+    """The agents had stopped the run before it, as for a drain or a resize."""
 
 
 @dataclass
@@ -75,7 +77,8 @@ class Record:
 def read_record(location: str) -> Record:
     storage, runs, damaged = storage_at(location), defaultdict[str, Any](dict), []
     places: dict[Worker, int] = defaultdict(count().__next__)
-    files = sorted(name for name in storage.children(FOLDER) if name.endswith(SUFFIX))
+    names = {*storage.children(FOLDER)}
+    files = sorted(name for name in names if name.endswith(SUFFIX))
     with ThreadPoolExecutor(_READERS) as readers:
         for file, text in zip(files, readers.map(lambda f: _text(storage, f), files), strict=True):
             try:
@@ -85,6 +88,8 @@ def read_record(location: str) -> Record:
             else:
                 runs[page.pop("run")].setdefault(file.rpartition("-")[0], []).append(page)
         named = {key: run for key, each in runs.items() if (run := _merge([*each.values()]))}
+        for key, run in named.items():
+            run.follows_an_order = key + ORDERED in names
         merged = [*readers.map(partial(_with_its_start, Log(storage, location)), named.items())]
     if not merged:
         why = f"its {len(damaged)} files are damaged" if damaged else "no job has stepped there"

@@ -11,6 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from ringsum.launch.board import Board
+from ringsum.launch.roster import SPARE
 from ringsum.tools.watch.figures import FIGURES, lately, split
 from ringsum.tools.watch.status import Cause, State, Status
 
@@ -50,8 +51,9 @@ class StatusCollector(Collector):
         yield family("worker_at_fault", "1 while it is named", "worker host cause", sorted(named))
         with suppress(ConnectionError, PermissionError):  # The state tells of those.
             if roster := self._board.roster():
-                spares = {*roster.spares} - {*roster.benched, *roster.draining}
-                yield one("spares", "Hosts that wait for a place", len(spares))
+                reports = self._board.reports(roster) if roster.spares else {}
+                kinds = [roster.standing(agent, reports.get(agent))[0] for agent in roster.spares]
+                yield one("spares", "Hosts that wait for a place", kinds.count(SPARE))
         if not (ring and metrics):
             return
         yield one("steps_total", "Committed steps", metrics.step)

@@ -49,11 +49,13 @@ def test_a_job_shrinks_in_waves_of_under_half_and_grows_again_with_no_restart(fl
     fleet.wait(30)
     assert sorted(worker.name for worker in fleet.stepping) == [f"w{n}" for n in range(5)]
     assert {worker.told["WORLD_SIZE"] for worker in fleet.stepping} == {"8"}
-    for worker in fleet.stepping:
-        worker.report("finished")
-        worker.exit(0)
-    fleet.wait(30)
-    assert (fleet.roster.generation, fleet.result()) == (0, 0)
+    for generation, size in enumerate("85"):  # Ranks 5 to 7 have not run what follows the `Job`.
+        assert (fleet.roster.generation, fleet.stepping[0].told["WORLD_SIZE"]) == (generation, size)
+        for worker in fleet.stepping:
+            worker.report("finished")
+            worker.exit(0)
+        fleet.wait(30)
+    assert (fleet.roster.generation, fleet.roster.failures, fleet.result()) == (1, 0, 0)
 
 
 def test_a_shrunken_job_needs_only_its_new_size_of_hosts(fleet):

@@ -11,7 +11,7 @@ import pytest
 import ringsum
 from ringsum import _core
 from ringsum.lab import Fleet
-from support import until
+from support import needs_root, until
 
 SECRET = "a secret of the disk's tests"
 VALUES = {f"key-{at}": f"value-{at}".encode() + bytes(range(100)) * at for at in range(3)}
@@ -102,3 +102,43 @@ def test_a_damaged_table_is_served_whole_or_not_at_all(tmp_path, capfd):
         assert "without its disk" not in said, at
         emptied += not found
     assert emptied
+
+
+def test_a_coordinator_that_cannot_write_its_seal_serves_its_disk_and_says_so(tmp_path):
+    served(tmp_path / "data", VALUES)
+    command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", "127.0.0.1:0"]
+    env = {"RINGSUM_SECRET": SECRET, "_RINGSUM_SEAL_DIR": str(shm := tmp_path / "no room")}
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with ExitStack() as stack:
+        command += ["--data-dir", str(tmp_path / "data")]
+        server = stack.enter_context(subprocess.Popen(command, env=os.environ | env, **pipes))
+        stack.callback(server.kill)
+        assert (line := server.stdout.readline()).startswith("serving"), server.stderr.read()
+        assert _core.Store(line.split()[1], SECRET).read("key-1")[1] == VALUES["key-1"]
+        assert str(shm) in server.stderr.readline()
+
+
+ON_A_DISK_THAT_FILLS = """
+import os, subprocess, sys
+from ringsum import _core
+subprocess.run("mkdir disk && mount -t tmpfs -o size=8m tmpfs disk", shell=True, check=True)
+command = [sys.executable, "-m", "ringsum", "coordinator", "--listen=127.0.0.1:0"]
+for life in range(2):
+    pipes = {"stdout": subprocess.PIPE, "stderr": open("disk/log", "a"), "text": True}
+    with subprocess.Popen([*command, "--data-dir=disk/data"], **pipes) as server:
+        try:
+            store = _core.Store(server.stdout.readline().split()[1], os.environ["RINGSUM_SECRET"])
+            for key in "abcdefgh":
+                subprocess.run("cat /dev/zero >> disk/filler", shell=True)
+                assert store.swap(key, store.read(key)[0], value := os.urandom(300_000))
+                assert store.read(key)[1] == value
+        finally:
+            server.kill()
+"""
+
+
+@needs_root
+def test_a_coordinator_serves_and_restarts_though_its_data_and_its_log_have_a_full_disk(tmp_path):
+    env = os.environ | {"RINGSUM_SECRET": SECRET, "_RINGSUM_SEAL_DIR": str(tmp_path)}
+    command = ["unshare", "-m", sys.executable, "-c", ON_A_DISK_THAT_FILLS]
+    subprocess.run(command, cwd=tmp_path, env=env, check=True)

@@ -202,7 +202,7 @@ impl Store {
             that loses half its workers at once must then restart whole, and nothing warns of a \
             full etcd";
         let fix = "Set RINGSUM_ETCD_METRICS_PORT to the port of etcd's --listen-client-http-urls \
-            or --listen-metrics-urls. It must have the hosts and the TLS of the client addresses.";
+            or --listen-metrics-urls. It must have the hosts of the client addresses.";
         client.lacks_metrics().then(|| (found.to_owned(), fix))
     }
 

@@ -12,7 +12,7 @@ use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_valu
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::disk::{Disk, Identity, SEALS, break_other_seals};
+use super::disk::{Disk, Identity, SEALS, break_other_seals, warn};
 use super::{MESSAGE_LIMIT_BYTES, Request};
 use crate::{Entry, INIT_KEY, Serial, Write, new_version};
 
@@ -48,9 +48,10 @@ impl Coordinator {
 
     /// Takes up the table that `folder` holds, and answers no write before it is synced there.
     pub fn keep_in(mut self, folder: &Path) -> io::Result<Self> {
-        let (disk, entries) = Disk::open(folder, self.identity)?;
-        self.table.entries.extend(entries.into_iter().map(|(key, it)| (key, Arc::new(it))));
-        self.table.disk = Some(disk);
+        if let Some((disk, entries)) = Disk::open(folder, self.identity)? {
+            self.table.entries.extend(entries.into_iter().map(|(key, it)| (key, Arc::new(it))));
+            self.table.disk = Some(disk);
+        }
         Ok(self)
     }
 
@@ -124,9 +125,9 @@ impl Table {
         if over == held.version {
             let entry = Entry { version, serial: held.serial.next(), value: Some(value) };
             if let Some(Err(error)) = self.disk.as_mut().map(|disk| disk.put(&key, &entry)) {
-                eprintln!(
-                    "ringsum: the coordinator goes on without its disk, which failed: {error}"
-                );
+                warn(format_args!(
+                    "the coordinator goes on without its disk, which failed: {error}"
+                ));
                 self.disk = None;
             }
             self.entries.insert(key, Arc::new(entry));

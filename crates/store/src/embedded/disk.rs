@@ -8,8 +8,9 @@
 //! A table that is damaged is set aside, and the coordinator starts empty, which jobs survive.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
@@ -34,11 +35,13 @@ const SEAL_PREFIX: &str = ".ringsum-seal-";
 
 /// A signature of the port. It is the same for all coordinators that one job could take for its own.
 pub(super) type Identity = [u8; SIGNATURE_LEN];
+type Opened = (Disk, HashMap<String, Entry>);
 type Outcome<T> = Result<T, redb::Error>;
 
 pub(super) struct Disk {
     database: Database,
-    seal: File,
+    /// `None` if shared memory had no room for it. The next start is then doubted.
+    seal: Option<File>,
     name: u64,
     writes: u64,
     digests: HashMap<String, u64>,
@@ -46,24 +49,44 @@ pub(super) struct Disk {
 
 impl Disk {
     /// Without its seal, every entry is given a new serial, which a guarded key takes for a doubt.
-    pub fn open(folder: &Path, identity: Identity) -> io::Result<(Self, HashMap<String, Entry>)> {
+    /// `None` at a restart on a disk that is full, since nobody may be there to make room.
+    pub fn open(folder: &Path, identity: Identity) -> io::Result<Option<Opened>> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let [table, aside] = ["table.redb", "table.redb.damaged"].map(|name| folder.join(name));
+        let is_restart = table.exists();
         // redb panics at a file that has been cut short, and at a page that has been overwritten.
-        match catch_unwind(|| Self::try_open(&table, identity)) {
-            Ok(Ok(opened)) => return Ok(opened),
-            Ok(Err(error)) if !is_damage(&error) => return Err(io::Error::other(error)),
-            _ => fs::rename(&table, &aside)?,
+        let opened = match catch_unwind(|| Self::try_open(&table, identity)) {
+            Ok(opened) if !opened.as_ref().is_err_and(is_damage) => opened,
+            _ => {
+                fs::rename(&table, &aside)?;
+                warn(format_args!(
+                    "the coordinator's table is damaged, and has been moved to {}. It starts \
+                     empty, and running jobs fill it again. Check that disk",
+                    aside.display()
+                ));
+                Self::try_open(&table, identity)
+            }
+        };
+        match opened {
+            Err(redb::Error::Io(error))
+                if is_restart
+                    && matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) =>
+            {
+                warn(format_args!(
+                    "{} is full, so the coordinator goes on without its disk. It starts empty, \
+                     and running jobs fill it again",
+                    folder.display()
+                ));
+                Ok(None)
+            }
+            opened => opened.map(Some).map_err(io::Error::other),
         }
-        eprintln!(
-            "ringsum: the coordinator's table is damaged, and has been moved to {}. It starts \
-             empty, and running jobs fill it again. Check that disk",
-            aside.display()
-        );
-        Self::try_open(&table, identity).map_err(io::Error::other)
     }
 
-    fn try_open(table: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
+    fn try_open(table: &Path, identity: Identity) -> Outcome<Opened> {
         let mut database = Database::create(table)?;
         // After a clean stop redb checks nothing unless it is asked. If its repair goes back to an
         // earlier write, the seal shows that.
@@ -96,10 +119,15 @@ impl Disk {
 
         // Each life has a seal of its own, so no copy from an earlier one can pass for the latest.
         let name = random();
-        let seal =
-            File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
-        let mut disk = Self { database, seal, name, writes: 0, digests };
-        disk.seal.write_all_at(&[&0u64.to_le_bytes()[..], &identity].concat(), 0)?;
+        let seal = make_seal(name, identity).inspect_err(|error| {
+            _ = fs::remove_file(seal_path(name));
+            warn(format_args!(
+                "the coordinator cannot write to {}: {error}. It goes on, but will doubt \
+                 its own disk at its next start",
+                SEALS.display()
+            ));
+        });
+        let mut disk = Self { database, seal: seal.ok(), name, writes: 0, digests };
         disk.commit(entries.iter().map(|(key, entry)| (key.as_str(), entry)))?;
         if let Some((last, _)) = last {
             _ = fs::remove_file(seal_path(last));
@@ -126,8 +154,22 @@ impl Disk {
         transaction.open_table(DIGEST)?.insert((), sum(&self.digests))?;
         transaction.open_table(SEAL)?.insert((), (self.name, self.writes))?;
         transaction.commit()?;
-        Ok(self.seal.write_all_at(&self.writes.to_le_bytes(), 0)?)
+        if let Some(seal) = &self.seal {
+            seal.write_all_at(&self.writes.to_le_bytes(), 0)?;
+        }
+        Ok(())
     }
+}
+
+/// `eprintln!` would panic if the log lies on the disk that has filled up.
+pub(super) fn warn(line: fmt::Arguments) {
+    _ = writeln!(io::stderr(), "ringsum: {line}");
+}
+
+fn make_seal(name: u64, identity: Identity) -> io::Result<File> {
+    let seal = File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
+    seal.write_all_at(&[&0u64.to_le_bytes()[..], &identity].concat(), 0)?;
+    Ok(seal)
 }
 
 fn digest(key: &str, entry: &[u8]) -> u64 {

@@ -224,9 +224,15 @@ impl ProcessList {
             None => endpoint.to_owned(),
         };
         self.url.check(endpoint).await.ok()?;
+        let plain = async || get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await;
         let metrics = match &self.tls {
-            None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
-            Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,
+            None => plain().await?,
+            Some(tls) => match tls::connect(tls, endpoint).await {
+                Ok(stream) => get_metrics(stream, endpoint).await?,
+                // A port of its own has a scheme of its own, which is often plain HTTP.
+                Err(_) if self.metrics_port.is_some() => plain().await?,
+                Err(_) => return None,
+            },
         };
         self.has_served.fetch_or(WANTED.iter().all(|name| metrics.contains(name)), Relaxed);
         *self.usage.lock() = Usage::from_metrics(&metrics);

@@ -14,6 +14,8 @@ use crate::common::FOREVER;
 
 const FIRST_CLIENT_PORT: usize = 23790;
 const FIRST_PEER_PORT: usize = 23800;
+/// With TLS, the first member serves plain HTTP there, as kubeadm has it.
+pub const METRICS_PORT: u16 = 23810;
 
 pub struct Cluster {
     folder: TempDir,
@@ -155,6 +157,9 @@ impl Cluster {
         if self.tls {
             line += " --cert-file server.crt --key-file server.key";
             line += " --client-cert-auth --trusted-ca-file ca.crt";
+        }
+        if self.tls && member == 0 {
+            line += &format!(" --listen-metrics-urls http://{}:{METRICS_PORT}", self.ip);
         }
         let mut etcd = self.command(&line);
         etcd.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("install etcd-server")

@@ -132,6 +132,20 @@ async fn tls_needs_the_right_certificates_at_both_ends() {
 }
 
 #[tokio::test]
+async fn metrics_are_read_over_plain_http_beside_a_client_port_with_tls() {
+    let etcd = Cluster::with_tls();
+    let [cacert, cert, key] = ["ca.crt", "client.crt", "client.key"].map(|name| etcd.file(name));
+    let metrics_port = Some(cluster::METRICS_PORT.to_string());
+    let access = EtcdAccess { cacert, cert, key, metrics_port, ..EtcdAccess::default() };
+    let store = open(&etcd.url(), &access);
+    let look = async || {
+        store.guarded("ring").read().await?;
+        store.usage().ok_or_else(|| StoreError::Unreachable("no metrics yet".into()))
+    };
+    eventually(look).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
     let etcd = Cluster::plain();
     let url = etcd.url();

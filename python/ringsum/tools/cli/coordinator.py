@@ -33,7 +33,8 @@ def coordinator(
     raise_descriptor_limit()
     folder = (data_dir or _own_folder(listen)) if disk else None
     with ringsum.Coordinator(listen, data_dir=folder) as server:
-        typer.echo(f"serving {server.url}")
+        with suppress(OSError):  # Its log may lie on a full disk.
+            typer.echo(f"serving {server.url}")
         while True:
             signal.pause()
 

@@ -189,7 +189,7 @@ class StagedFleet:
     def command(self, function, *arguments, **options):
         """Runs a command of `ringsum` while time passes. Returns its code and its lines."""
         lines = []
-        with mock.patch.object(typer, "echo", lines.append):
+        with mock.patch.object(typer, "echo", lambda line, **_: lines.append(line)):
             try:
                 function(Target(), *arguments, **options)
             except typer.Exit as end:

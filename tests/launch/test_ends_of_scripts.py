@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from ringsum.core.launchers import is_restart
+from ringsum.launch import rules
 from ringsum.launch.reasons import After
 from ringsum.tools.cli import orders
 from ringsum.tools.cli.local_jobs import Target
@@ -185,6 +186,26 @@ def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
     observer = SimpleNamespace(job="job", look=look, native=SimpleNamespace(order=order))
     monkeypatch.setattr(Target, "observer", lambda *_: observer)
     assert fleet.command(orders.pause)[0] == (not has_saved)
+
+
+@pytest.mark.parametrize("command", [orders.pause, orders.save])
+@pytest.mark.parametrize("have_agents_died", [False, True])
+def test_an_order_waits_for_a_job_that_its_agents_are_starting_again(
+    fleet, monkeypatch, command, have_agents_died
+):
+    def look():
+        seen = {"rendezvous": None, "trouble": "job 'job' has ended", "state": State.STEPPING}
+        return SimpleNamespace(metrics=fleet.stepping, **seen)
+
+    for host in fleet.start("ab"):
+        host.workers[0].exit(75)
+        host.is_silent = have_agents_died
+    native = SimpleNamespace(order=lambda *_: (True, "has saved"))
+    observer = SimpleNamespace(job="job", look=look, native=native)
+    monkeypatch.setattr(Target, "observer", lambda *_: observer)
+    monkeypatch.setattr(orders, "time", rules.time)
+    began = fleet.now
+    assert fleet.command(command)[0] == have_agents_died and fleet.now < began + 60
 
 
 def test_scripts_that_quit_with_code_0_on_a_signal_after_a_job_are_requeued(fleet):

@@ -82,3 +82,13 @@ def test_workers_are_told_of_a_restart_though_each_had_first_been_restarted_alon
     rings.wait(60)
     given(rings.roster.generation == 1 and rings.stepping, "all have started again")
     assert all(worker.call(is_restart) for worker in rings.stepping)
+
+
+@pytest.mark.parametrize(("restarts", "training", "code"), [(3, ["n0"], None), (0, [], 70)])
+def test_one_of_two_workers_does_not_wait_for_the_other_once_that_has_failed_for_good(
+    rings, restarts, training, code
+):
+    survivor, broken = rings.train(2, restarts=restarts)
+    broken.workers[0].exit(70)
+    rings.wait(60)
+    assert (rings.training, survivor.code) == (training, code)

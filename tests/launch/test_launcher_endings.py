@@ -297,3 +297,23 @@ def test_a_warning_that_comes_as_a_worker_is_being_started_reaches_it(tmp_path):
     command = [sys.executable, "-c", WARNED_AS_IT_SPAWNS, "run", "-n1", "sh", "-c", script]
     subprocess.run(command, cwd=tmp_path, check=True)
     assert (tmp_path / "saved").exists()
+
+
+ONE_IS_BROKEN = """
+import os, time, numpy, ringsum
+with ringsum.join({"x": (4,)}, step_timeout=1) as ring:
+    while True:
+        try:
+            ring.allreduce({"x": numpy.ones(4, numpy.float32)})
+        except (ringsum.StepAborted, ringsum.OutcomeUnknown):
+            time.sleep(0.1)
+            continue
+        if ring.name == "w1":
+            os._exit(70)
+"""
+
+
+def test_a_ring_does_not_wait_for_a_worker_that_is_never_restarted(tmp_path):
+    (tmp_path / "train.py").write_text(ONE_IS_BROKEN)
+    with launch(tmp_path, f"exec {sys.executable} train.py", "-n2", "--restarts=1") as launcher:
+        assert launcher.wait(300) == 70

@@ -1,9 +1,12 @@
 """What the launcher is known to get wrong."""
 
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
+import ringsum
 from open_bugs import given, is_open
+from ringsum.core.errors import NameSpent
 
 
 @is_open("a-pause-can-look-like-a-failure")
@@ -17,3 +20,14 @@ scontrol() { : > held; }
     code = subprocess.run(["bash", script], cwd=tmp_path).returncode
     given((tmp_path / "asked").exists(), "the script has asked for the result")
     assert code == 0 or (tmp_path / "held").exists()
+
+
+@is_open("a-forgotten-name-serves-a-second-job")
+def test_a_second_job_of_one_name_is_refused_though_the_store_has_forgotten_the_first(job):
+    job.step([ring := job.join("w0", workers=1, rejoin=False)])
+    ring.close()
+    job.coordinator.close()
+    job.coordinator, second = ringsum.Coordinator(job.coordinator.url.split("//")[1]), None
+    with suppress(NameSpent):
+        second = job.join("w0", workers=1, rejoin=False)
+    assert second is None

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import yaml
 from open_bugs import given
 from ringsum.core.errors import LOST
 from ringsum.core.reporting import Pulse
@@ -91,3 +92,11 @@ def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):
     )
     given(done.stdout.startswith("requeue"), done)
     assert done.stdout == "requeue 7_1\n"
+
+
+def test_the_cleaner_of_dead_nodes_may_get_what_it_patches():
+    """kubectl gets a subresource before it patches it."""
+    documents = yaml.safe_load_all(BATCH_SCRIPT.with_name("dead-nodes.yaml").read_text())
+    (role,) = (each for each in documents if each["kind"] == "Role")
+    (verbs,) = (rule["verbs"] for rule in role["rules"] if "pods/status" in rule["resources"])
+    assert {"get", "patch"} <= {*verbs}

@@ -1,5 +1,6 @@
 """Agents take no silence for a ring's end, and act as soon as they have proof of one."""
 
+import signal
 from types import SimpleNamespace
 
 import numpy as np
@@ -44,17 +45,23 @@ def test_a_ring_that_has_only_lost_the_store_trains_on_alone(rings, spares, newc
     assert (rings.stepping, rings.roster.generation) == (workers, 0)
 
 
-def test_an_evicted_worker_on_the_stores_side_is_no_proof_of_its_rings_end(rings):
-    *rack, evicted = rings.train(4, 3)[:4]
+@pytest.mark.parametrize(("spares", "is_preempted"), [(3, False), (0, True)])
+def test_an_evicted_worker_on_the_stores_side_is_no_proof_of_its_rings_end(
+    rings, spares, is_preempted
+):
+    *rack, evicted = rings.train(4, spares)[:4]
     cut([evicted])
     rings.wait(2)
     cut([evicted], holds=False)
     cut(rack)
-    rings.wait(400)
-    assert rings.training == ["n0", "n1", "n2"]
+    rings.wait(100)
+    if is_preempted:
+        evicted.agent.leave(signal.SIGTERM)
+    rings.wait(100)
+    assert (rings.training, evicted.code) == (["n0", "n1", "n2"], 143 if is_preempted else None)
     cut(rack, holds=False)
     rings.wait(60)
-    assert rings.training == ["n0", "n1", "n2", "n3"] and rings.roster.generation == 0
+    assert (len(rings.stepping), rings.roster.generation) == (4 - is_preempted, 0)
 
 
 @each_kind
@@ -106,6 +113,13 @@ def test_a_host_that_is_back_from_a_cut_takes_no_seat_of_one_that_is_back_later(
         rings.wait(seconds_apart)
     rings.wait(30)
     assert later.workers[0] in rings.stepping and rings.spares == ["n3"]
+
+
+@is_open("a-relaunch-elsewhere-waits-ten-minutes")
+def test_a_killed_job_starts_again_soon_on_wholly_other_machines(rings):
+    kill(rings.train(2))
+    rings.arrive(2)
+    assert rings.until(lambda: rings.training == ["n2", "n3"], 120)
 
 
 @is_open("new-hosts-on-an-empty-store")

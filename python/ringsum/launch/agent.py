@@ -14,7 +14,7 @@ from ringsum.core.names import some_of
 from ringsum.core.reporting import FOLLOWS_AN_ORDER, WORKER
 from ringsum.launch import rules
 from ringsum.launch.board import Board
-from ringsum.launch.crew import Crew
+from ringsum.launch.crew import STUCK_AFTER_SECONDS, Crew
 from ringsum.launch.delegate import Delegate
 from ringsum.launch.health import HealthCheck
 from ringsum.launch.janitor import kill_strays
@@ -43,8 +43,6 @@ from ringsum.launch.warm import WarmWorkers
 _TICK_SECONDS = 0.1
 _SPEAKERS = 5
 _REMINDS_EVERY_SECONDS = 10.0
-_STUCK_AFTER_SECONDS = 20.0
-"""A ring that can take its newcomers has begun to do so long before."""
 _IDLE_TIMES_LOST_AFTER = 30
 """A worker that its ring has evicted or skips is back long before, unless it hangs."""
 _AWAITS_THE_STORE_SECONDS = 300.0
@@ -308,7 +306,7 @@ class Agent:
         )
         if not (crew := self._crew):
             return report
-        is_stuck = self._stuck_ticks * _TICK_SECONDS > _STUCK_AFTER_SECONDS
+        is_stuck = self._stuck_ticks * _TICK_SECONDS > STUCK_AFTER_SECONDS
         # A scheduler's signal may have come to a worker first.
         is_excused = self._leaves in (Cause.SIGNAL, Cause.WARNING)
         fate = Fate.STOPPED if is_excused and crew.fate == Fate.FAILED else crew.fate

@@ -29,6 +29,8 @@ from ringsum.launch.process import Output, Process, kill_together, say
 from ringsum.launch.progress import HAS_PAUSED, Progress
 from ringsum.launch.reasons import After, Fate, by_blame, is_past_a_job
 
+STUCK_AFTER_SECONDS = 20.0
+"""A ring that can take its newcomers has begun to do so long before."""
 _FIRST = "w0"
 _LAST_WORDS_SECONDS = 3.0
 """How long the rest of a lockstep job have to name a loss, before they are killed."""

@@ -3,13 +3,15 @@
 import json
 import os
 import secrets
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
 from ringsum import _core
+from ringsum.core.errors import BROKEN
 from ringsum.core.names import some_of
-from ringsum.launch.crew import Crew
+from ringsum.launch.crew import STUCK_AFTER_SECONDS, Crew
 from ringsum.launch.supervisor import Supervisor
 
 _LOOK_EVERY_SECONDS = 0.5
@@ -36,7 +38,13 @@ def look(url: str, job: str, secret: str) -> dict[str, Any] | None:
 def run(crew: Crew, supervisor: Supervisor, look: Look) -> int:
     """Tends a crew to its end, and returns its code."""
     crew.tend()
+    not_stuck_at = time.monotonic()
     while not crew.is_done:
+        if not (crew.code == BROKEN and crew.is_stuck and crew.is_live) or crew.is_stopping:
+            not_stuck_at = time.monotonic()
+        elif time.monotonic() - not_stuck_at > STUCK_AFTER_SECONDS:
+            crew.say("the ring needs a worker that is never restarted, so the others are ended")
+            crew.ask_to_stop(crew.grace)
         if crew.has_quit_on_a_warning:
             crew.ask_to_stop(crew.grace, spares_savers=True)
         if not crew.is_lost and _is_stranded(crew, look):

@@ -215,7 +215,8 @@ class _Decision:
             for agent, report in seated.items()
             if report.is_in_a_ring and not report.is_stuck and agent in self.present
         }
-        if not members or members & ({*map(host_of, self.present | {*seated})} - silent - stepping):
+        heard = {*map(host_of, self.present | {*seated})} - silent
+        if members <= heard or members & (heard - stepping):
             return False
         return sight.since_silence <= self.terms.replace_after or sight.stepping() != set()
 
@@ -378,29 +379,33 @@ class _Decision:
         if any(r.fate == Fate.FINISHED and self._has_finishers(r) for r in seats.values()):
             roster.has_a_result = True
             self._enter(CLOSING)
-        elif not is_live and self._may_step_unseen:
-            self._refill(may_seat=False)
         elif leaving and (roster.is_whole or is_warned or not can_spare):
-            self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
+            self._halt(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
         elif roster.has_paused:
-            self._enter(PAUSING)
+            self._halt(PAUSING)
         elif any(roster.is_whole or report.is_lost for report in failed):
-            self._enter(FAILING)
+            self._halt(FAILING)
         elif succeeded and not is_live and (not roster.is_whole or len(succeeded) == len(seats)):
-            self._enter(CLOSING)
+            self._halt(CLOSING)
         elif not is_live and (failed or is_short):
-            self._enter(FAILING)
+            self._halt(FAILING)
         elif not is_live and is_shrunken:
-            self._enter(CHANGING, "the job has shrunk, so all workers start again at its new size")
+            self._halt(CHANGING, "the job has shrunk, so all workers start again at its new size")
         elif is_live and (phase := self._phase_of_a_resume()):
-            self._enter(phase, "its ring cannot go on, and its lost workers will not be back")
+            self._halt(phase, "its ring cannot go on, and its lost workers will not be back")
         elif (is_live or is_fillable) and not roster.is_whole:
             self._refill()
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
             newcomers = _hosts(self._fit(roster.spares))
-            self._enter(CHANGING, f"the job grows by {newcomers}, so all workers get SIGTERM")
+            self._halt(CHANGING, f"the job grows by {newcomers}, so all workers get SIGTERM")
         elif len(seats) > self.most and not succeeded and roster.is_whole:
-            self._enter(CHANGING, "the job shrinks, so all workers get SIGTERM")
+            self._halt(CHANGING, "the job shrinks, so all workers get SIGTERM")
+
+    def _halt(self, phase: str, line: str = "") -> None:
+        if not self._may_step_unseen:
+            self._enter(phase, line)
+        elif not self.roster.is_whole:
+            self._refill(may_seat=False)  # Hosts that leave may still go.
 
     def _has_enough(self) -> bool:
         return len(self._fit(self.roster.present)) >= self.least
@@ -410,15 +415,15 @@ class _Decision:
         those will not be back, since they have left, or new workers have their names."""
         seats = self.roster.seats
         reports = [self._report(seat) for seat in seats if seat.agent in self.present]
-        is_missed = any(seat.is_missed and not seat.agent for seat in seats)
-        is_due = is_missed or any(report.has_a_newcomer for report in reports)
+        missed = [seat for seat in seats if seat.is_missed and not seat.agent]
+        is_due = missed or any(report.has_a_newcomer for report in reports)
         if not (is_due and all(it.is_stuck for it in reports)) or self._may_step_unseen:
             return None
         if any(map(self._is_silent, seats)) and not self._has_enough():
             return None  # Only their return can help.
-        if self.roster.failures < self.terms.restarts:
+        if self.roster.failures < self.terms.restarts or any(seat.failure for seat in missed):
             return FAILING
-        return CHANGING if is_missed else None  # An order or a warned preemption costs no restart.
+        return CHANGING if missed else None  # An order or a warned preemption costs no restart.
 
     def _may_restart_to_grow(self) -> bool:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait
@@ -459,7 +464,7 @@ class _Decision:
         if report.failure and self._has_finishers(report) and not has_a_spare:
             return seat  # A script's own error after its `Job` fails the launch.
         if (report.leaves or seat.is_relieved) and self._has_ended(seat):
-            if report.leaves and not (has_a_spare or self._has_enough()):
+            if report.leaves and not (has_a_spare or self._has_enough() or self._may_step_unseen):
                 return seat  # The job may have to stop, and then this host's cause counts.
             roster.is_signalled |= is_silent
             roster.tell(f"{host} has left" if report.leaves else f"{host} has given up its place")
@@ -469,7 +474,7 @@ class _Decision:
             return free._replace(owed=owed, left_for=report.leaves, is_missed=not stands_in)
         if report.fate == Fate.FAILED:
             roster.tell(f"the workers of {host} have failed for good, with code {report.failure}")
-            return free._replace(owed=report.failure)
+            return free._replace(owed=report.failure, is_missed=not stands_in)
         if is_silent and (has_a_spare or at >= self.most) and self._is_out_of_the_ring(at):
             return free._replace(owed=_FAILED * (at < self.most))
         return seat
@@ -605,7 +610,8 @@ class _Decision:
     def _may_start_again(self, reports: list[Report]) -> bool:
         """Counts a failure of the generation, and ends the launch if it is one too many."""
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
-        code = worst(report.failure for report in reports) or _FAILED
+        code = worst(report.failure for report in reports)
+        last_code = code or worst(it.failure for it in roster.seats if not it.agent) or _FAILED
         is_signalled = any(report.leaves for report in reports)
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
@@ -616,7 +622,7 @@ class _Decision:
             blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]
             why = f"it lost a worker on {_hosts(blamed)}" if blamed else "it lost a worker"
             if code == BROKEN or roster.failures >= terms.restarts:
-                self._fail(code, f"{why}, after {roster.failures} restarts")
+                self._fail(last_code, f"{why}, after {roster.failures} restarts")
                 return False
             roster.failures += 1
             roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")

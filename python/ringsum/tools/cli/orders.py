@@ -10,12 +10,14 @@ import typer
 from ringsum.core.errors import Error
 from ringsum.launch.board import Board
 from ringsum.launch.reasons import Cause
-from ringsum.launch.roster import RUNNING
+from ringsum.launch.roster import CLOSING, ENDED, RUNNING
+from ringsum.launch.rules import ANSWERS_A_SECOND
 from ringsum.tools.cli.local_jobs import Target
-from ringsum.tools.watch import Observer, State
+from ringsum.tools.watch import Observer, State, Status
 
 _SECONDS_FOR_A_RESTART = 30.0
 _LOOK_EVERY_SECONDS = 0.1
+_SECONDS_BETWEEN_LOOKS_AT_A_RESTART = 1
 _TIMEOUT = 1200.0
 """More than it takes a job to give up on its storage, and to say why."""
 _Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the checkpoint.")]
@@ -30,7 +32,7 @@ def save(target: Target, timeout: _Timeout = _TIMEOUT) -> None:
 
     The job is found as by `ringsum status`, and the secret comes from RINGSUM_SECRET.
     """
-    _order("save", target.observer(), timeout)
+    _order("save", target.observer(), target.board(), timeout)
 
 
 def pause(target: Target, timeout: _Timeout = _TIMEOUT) -> None:
@@ -40,7 +42,7 @@ def pause(target: Target, timeout: _Timeout = _TIMEOUT) -> None:
     """
     observer, board = target.observer(), target.board()
     try:
-        _order("pause", observer, timeout)
+        _order("pause", observer, board, timeout)
     except _Unanswered:
         # Those that were asked may have died just after the save, and the agents know of it.
         if not _is_held(board):
@@ -62,9 +64,28 @@ def _is_held(board: Board) -> bool:
     return False
 
 
-def _order(what: str, observer: Observer, timeout: float) -> None:
+def _look(observer: Observer, board: Board, deadline: float) -> Status:
+    """Waits while agents start the job again. A roster that stands still has no agents left."""
+    serial, changed_at = None, time.monotonic()
+    while not (seen := observer.look()).metrics and (now := time.monotonic()) < deadline:
+        roster = None
+        with suppress(ConnectionError, PermissionError):
+            roster = board.roster()
+        if not roster or roster.phase in (CLOSING, ENDED) or _is_held(board):
+            break
+        if serial is None:
+            typer.echo("waiting, since its agents may be starting the job again", err=True)
+        if roster.serial != serial or seen.rendezvous:
+            serial, changed_at = roster.serial, now
+        elif now - changed_at > _SECONDS_FOR_A_RESTART + len(roster.present) / ANSWERS_A_SECOND:
+            break
+        time.sleep(_SECONDS_BETWEEN_LOOKS_AT_A_RESTART)
+    return seen
+
+
+def _order(what: str, observer: Observer, board: Board, timeout: float) -> None:
     job, number, deadline = observer.job, secrets.randbits(63), time.monotonic() + timeout
-    if not (seen := observer.look()).metrics:
+    if not (seen := _look(observer, board, deadline)).metrics:
         raise Error(f"cannot {what} job '{job}': {seen.trouble}")
     if seen.state is State.BLOCKED:
         typer.echo(f"waiting, since {seen.trouble}", err=True)
@@ -74,7 +95,7 @@ def _order(what: str, observer: Observer, timeout: float) -> None:
             if not is_done:
                 raise Error(f"cannot {what} job '{job}': {text}")
             return typer.echo(f"job '{job}' {text}")
-        if not (seen := observer.look()).metrics and not seen.rendezvous:
+        if not (seen := _look(observer, board, deadline)).metrics and not seen.rendezvous:
             raise _Unanswered(
                 f"job '{job}' has stopped answering, and `ringsum checkpoints` shows what it has "
                 f"saved: {seen.trouble}"

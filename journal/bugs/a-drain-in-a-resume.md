@@ -1,6 +1,6 @@
 # A drain in a resume
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by.** An independent trial of the operator's tools, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** That worker leaves with no pause, and the agents restarted a stuck ring only if every seat was filled.
 
-**Fix.** They also do if a host has left, and the ring has not gone on since. Once it has, a later stall may be a cut that heals, and is left alone.
+**Fix.** They also do if a host has left, and the ring has not gone on since. Once it has, a later stall may be a cut that heals, and is left alone. With no restart left, the workers get SIGTERM and start again, as for any drain.
 
 **Cost.** None.
 
-**Test.** `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`. Left: with no restart left it still waits `quorum_timeout`; xfail `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait`.
+**Test.** `test_a_stuck_ring_starts_again_only_if_it_has_not_gone_on_since_a_drain`, `test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait`.

@@ -1,6 +1,6 @@
 # The launcher skips the check of shared memory
 
-**Open.** A worker, or its data loader, fails where the guide promises a warning.
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** The launcher puts its folder in `/dev/shm` if 1 GiB is free, and names it in `RINGSUM_STATE_DIR`. The worker and the doctor leave room for loaders, and the worker falls back to its own memory, only if there is no `state_dir`.
 
-**Test.** `test_a_launched_worker_trains_though_shared_memory_is_short` is expected to fail.
+**Fix.** The launcher also names that folder in a private variable, and both then keep the default's rule.
+
+**Cost.** A residual that only just fitted now stays in its process, with a warning.
+
+**Test.** `test_a_launched_worker_trains_though_shared_memory_is_short`, `test_the_doctor_leaves_room_for_loaders_in_a_launchers_folder`.

@@ -27,7 +27,7 @@ def create() -> tuple[Path, IO[bytes]]:
     for folder in folders():
         with suppress(OSError), (folder / _CLAIM).open("rb") as abandoned:
             # Hosts may share a TMPDIR, but not its locks.
-            if abandoned.read() == _host() or folder.parent == _SHARED_MEMORY:
+            if abandoned.read() == _host() or is_in_shared_memory(folder):
                 fcntl.flock(abandoned, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 shutil.rmtree(folder, ignore_errors=True)
     is_usable = os.access(_SHARED_MEMORY, os.W_OK)
@@ -41,10 +41,14 @@ def create() -> tuple[Path, IO[bytes]]:
     return folder, claim
 
 
+def is_in_shared_memory(folder: Path) -> bool:
+    return folder.parent == _SHARED_MEMORY
+
+
 def restore(folder: Path) -> None:
     """Makes it again if it has gone, as when logind empties /dev/shm at a logout."""
     folder.mkdir(0o700, exist_ok=True)
-    if folder.lstat().st_uid != os.geteuid() and folder.parent == _SHARED_MEMORY:
+    if folder.lstat().st_uid != os.geteuid() and is_in_shared_memory(folder):
         raise Error(f"the launcher's folder {folder} was removed, and another user has its name")
 
 

@@ -15,6 +15,8 @@ from ringsum.launch import replica, scratch
 OF_A_PLACE = ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS", "RINGSUM_REPLICA")
 PER_HOST = "_RINGSUM_PER_HOST"
 """A host's workers. In a replica, LOCAL_WORLD_SIZE counts only its own processes."""
+SHARED_STATE_DIR = "_RINGSUM_SHARED_STATE_DIR"
+"""If RINGSUM_STATE_DIR is this, a residual must leave room there for data loaders."""
 
 
 class Group(str, Enum):
@@ -56,6 +58,7 @@ class Layout(NamedTuple):
             **{key: os.environ.get(key, value) for key, value in defaults.items()},
             **({} if self.is_one_group else {"RINGSUM_WORKERS": str(hosts * self.workers)}),
             replica.LANES: str(self.processes or 0),
+            SHARED_STATE_DIR: str(folder / "state") if scratch.is_in_shared_memory(folder) else "",
             REPORTS: str(folder),
             PER_HOST: str(self.workers),
             "WORLD_SIZE": str(hosts * local),

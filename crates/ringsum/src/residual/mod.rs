@@ -78,7 +78,10 @@ impl Residual {
         // Jobs on different coordinators may share a name, and a machine.
         let store = digest(&config.coordinator) as u32;
         let tagged = file(&format!(".{store:08x}"));
-        if let Some(dir) = &config.state_dir {
+        // `ringsum run` gives a folder of its own in shared memory, which is no choice of the user's.
+        let launchers = std::env::var_os("_RINGSUM_SHARED_STATE_DIR").map(PathBuf::from);
+        let launchers = launchers.filter(|dir| Some(dir) == config.state_dir.as_ref());
+        if let (Some(dir), None) = (&config.state_dir, &launchers) {
             fs::create_dir_all(dir)?;
             // The plain name is preferred, so that a job which comes back with a new coordinator
             // announces the loss of its old files, and reuses their room.
@@ -99,7 +102,9 @@ impl Residual {
             // Other workers may have been starting too.
             open(Some(stem), None).and_then(|residual| check_room(&dir, 0).map(|()| residual))
         };
-        shared_memory().and_then(in_shared_memory).or_else(|error| {
+        let dir =
+            launchers.map_or_else(shared_memory, |dir| fs::create_dir_all(&dir).map(|()| dir));
+        dir.and_then(in_shared_memory).or_else(|error| {
             let line = format!(
                 "shared memory cannot hold the residual ({error}), so it will be written off if \
                  this process dies; set state_dir, or enlarge /dev/shm"

@@ -14,6 +14,7 @@ from urllib.parse import unquote
 
 from rich.filesize import decimal
 
+from ringsum.launch.variables import SHARED_STATE_DIR
 from ringsum.tools.doctor.check import Check, Grade
 from ringsum.tools.sizing import RESIDUAL
 
@@ -33,15 +34,19 @@ def room(values: int | None) -> Check:
         found = f"it needs {decimal(needed)} in {folder}, and data loaders {decimal(left)} more"
     else:
         return Check("residual", Grade.OK, f"kept in {folder}, which has {decimal(free)} free")
-    if os.environ.get("RINGSUM_STATE_DIR"):
+    if _is_the_users_choice():
         return Check("residual", Grade.FAILED, found, "Set RINGSUM_STATE_DIR to a place with room.")
     fix = "Enlarge it (Docker: --shm-size) or set RINGSUM_STATE_DIR, or a crash loses the residual."
     return Check("residual", Grade.WARNING, found, fix)
 
 
+def _is_the_users_choice() -> bool:
+    return os.environ.get("RINGSUM_STATE_DIR", "") not in ("", os.environ.get(SHARED_STATE_DIR))
+
+
 def _left_for_others(folder: Path) -> int:
     """What a worker leaves free of shared memory: see crates/ringsum/src/residual/folder.rs."""
-    if os.environ.get("RINGSUM_STATE_DIR"):
+    if _is_the_users_choice():
         return 0
     return min(shutil.disk_usage(folder).total // 2, 4 << 30)
 

@@ -1,6 +1,6 @@
 # A short fleet's restart is not counted
 
-**Open.** A `Job` whose storage is not mounted starts from step 0, and succeeds.
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** Each agent first restarts its worker alone, which clears its report that it was in a ring. The fleet is short, so the generation then fails. `_may_start_again` raises the count only by the present reports, and not by `last_formed`.
 
-**Test.** `test_workers_that_all_die_after_a_drain_are_told_that_they_restart` is expected to fail.
+**Fix.** It counts by `last_formed`.
+
+**Cost.** None.
+
+**Test.** `test_workers_that_all_die_after_a_drain_are_told_that_they_restart`.

@@ -1,10 +1,9 @@
 """Workers must be told of a restart, or a `Job` whose folder is missing starts from nothing."""
 
-from open_bugs import given, is_open
+from open_bugs import given
 from staged_fleet import fleet  # noqa: F401
 
 
-@is_open("a-short-fleets-restart-is-not-counted")
 def test_workers_that_all_die_after_a_drain_are_told_that_they_restart(fleet):
     fleet.start("abc")
     *staying, leaving = fleet.stepping

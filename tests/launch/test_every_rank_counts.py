@@ -4,7 +4,6 @@ import signal
 
 import pytest
 from open_bugs import given
-from ringsum.core.launchers import is_restart
 from ringsum.tools.cli import hosts as commands
 from staged_rings import rings  # noqa: F401
 
@@ -72,16 +71,6 @@ def test_a_job_of_join_succeeds_only_with_its_rank_0(rings, number, rank, spares
     rings.train(3, spares)[rank].agent.leave(number)
     rings.wait(30)
     assert finish(rings) == code
-
-
-def test_workers_are_told_of_a_restart_though_each_had_first_been_restarted_alone(rings):
-    rings.drain(rings.train(3)[2])
-    rings.wait(10)
-    for worker in rings.stepping:
-        worker.exit(-signal.SIGBUS)
-    rings.wait(60)
-    given(rings.roster.generation == 1 and rings.stepping, "all have started again")
-    assert all(worker.call(is_restart) for worker in rings.stepping)
 
 
 @pytest.mark.parametrize(("restarts", "training", "code"), [(3, ["n0"], None), (0, [], 70)])

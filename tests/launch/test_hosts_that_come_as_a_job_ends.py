@@ -6,7 +6,6 @@ import sys
 from contextlib import ExitStack
 
 import ringsum
-from open_bugs import is_open
 from support import until
 
 SECRET = "a secret that is long enough"
@@ -27,7 +26,6 @@ Path(f"saved-{ring.name}").touch()
 """
 
 
-@is_open("late-hosts-run-a-finished-job-again")
 def test_a_newcomer_founds_no_second_run_after_the_jobs_end(tmp_path):
     with ringsum.Coordinator(secret=SECRET) as store, ExitStack() as stack:
         told = {"RINGSUM_COORDINATOR": store.url, "RINGSUM_SECRET": SECRET, "RINGSUM_JOB": "late"}
@@ -41,6 +39,5 @@ def test_a_newcomer_founds_no_second_run_after_the_jobs_end(tmp_path):
 
         first = start("n1")
         until((tmp_path / "stepped").exists)
-        for agent in start("n2"), first:
-            agent.wait()
+        assert [agent.wait() for agent in (start("n2"), first)] == [0, 0]
     assert [path.name for path in tmp_path.glob("saved-*")] == ["saved-w0"]

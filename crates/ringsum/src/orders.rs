@@ -20,7 +20,8 @@ pub fn from_env() -> Result<Orders, Error> {
         Predecessor::Unknown
     };
     let follows = variable("_RINGSUM_FOLLOWS").and_then(|id| id.parse().ok());
-    let mut orders = Orders { predecessor, follows, ..Orders::default() };
+    let is_latecomer = counts("_RINGSUM_IS_LATECOMER");
+    let mut orders = Orders { predecessor, follows, is_latecomer, ..Orders::default() };
     if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {
         let seconds = value.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0);
         let seconds = seconds.ok_or_else(|| {

@@ -263,6 +263,7 @@ class Agent:
             "RINGSUM_RESTART_COUNT": str(self._seat.restart_count),
             "TORCHELASTIC_RESTART_COUNT": str(self._seat.restart_count),
             "RINGSUM_STANDS_IN": str(int(self._seat.stands_in)),
+            "_RINGSUM_IS_LATECOMER": str(int(self._seat.restart_count > roster.restart_count)),
             "GROUP_RANK": str(at),
         }
         workers = self._processes(roster, [seated | self._layout.own(at, n) for n in self._indices])

@@ -131,6 +131,8 @@ pub struct Orders {
     pub start: Option<u64>,
     /// The [`Launch::id`] of another launch, which our launcher has seen end.
     pub follows: Option<u64>,
+    /// Its launcher has started it to join a ring that was running.
+    pub is_latecomer: bool,
     /// Once nobody has arrived for so long, a fixed `min_workers` lets most founders begin the job.
     pub starts_short_after: Duration,
 }
@@ -144,6 +146,7 @@ impl Default for Orders {
             predecessor: Predecessor::Unknown,
             start: None,
             follows: None,
+            is_latecomer: false,
             starts_short_after: Duration::MAX,
         }
     }
@@ -271,6 +274,13 @@ impl LastRun {
     /// Whether it has ended, and it was our own start that finished it.
     pub fn has_spent_the_name(&self, orders: &Orders) -> bool {
         orders.start.is_some() && self.note.finished_by == orders.start && self.has_ended(orders)
+    }
+
+    /// Whether it has finished the job that we were started to join. Latecomers may be enough for a
+    /// run of their own, which would train from the start.
+    pub fn has_finished_before_us(&self, orders: &Orders) -> bool {
+        let has_finished = self.was_closed_by(orders.launch) && self.note.finished_by.is_some();
+        orders.is_latecomer && orders.start.is_some() && has_finished
     }
 
     /// Whether a member has ended for certain. Its ring can then commit nothing more without the

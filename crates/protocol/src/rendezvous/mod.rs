@@ -496,6 +496,11 @@ impl Rendezvous {
         if self.roster.len() < self.quorum.workers && !self.may_start_short(now) {
             return self.wait_for_more(now);
         }
+        if self.last_run.as_ref().is_some_and(|last| last.has_finished_before_us(&self.orders)) {
+            let why =
+                "the job has finished without this worker, which its launcher will end".into();
+            return self.wait_in_doubt(Doubt { why, is_passing: false });
+        }
         if self.last_run.is_none() && now < self.doubts_store_until {
             let why = "the store was out of reach, and may have forgotten a running job".to_owned();
             return self.wait_in_doubt(Doubt { why, is_passing: true });

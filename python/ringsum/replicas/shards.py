@@ -1,6 +1,8 @@
 """Which block of a tensor each of a replica's processes holds, whatever its placements."""
 
 from collections.abc import Sequence
+from itertools import accumulate
+from operator import mul
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
@@ -9,6 +11,12 @@ from torch import Tensor
 from ringsum.checkpoints import blocks
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
+
+PACKED = (
+    "is packed, so each process has several separate runs of it. Make each packed part a tensor of "
+    "its own, with a plain Shard, or leave this one whole"
+)
 
 
 def is_dtensor(tensor: object) -> bool:
@@ -16,11 +24,37 @@ def is_dtensor(tensor: object) -> bool:
 
 
 def block_of(tensor: Any) -> blocks.Block:
-    """This process's, as `torch.distributed.checkpoint` finds it."""
-    if not is_dtensor(tensor):
-        return blocks.whole(tensor.shape)
-    chunk = tensor.__create_chunk_list__()[0]
-    return tuple((at, at + size) for at, size in zip(chunk.offsets, chunk.sizes, strict=True))
+    """This process's. Each cut divides what the cuts before it have left, as `torch.chunk` does.
+
+    `torch.distributed.checkpoint` has a function for it, which misplaces uneven and packed shards.
+    """
+    block = [(0, length) for length in tensor.shape]
+    cuts = cuts_of(tensor) if is_dtensor(tensor) else []
+    if cuts is None:
+        raise Unsupported(f"a tensor of shape {[*tensor.shape]} {PACKED}")
+    for axis in cuts:
+        mesh, dimension = tensor.device_mesh, tensor.placements[axis].dim
+        (start, stop), place = block[dimension], mesh.get_coordinate()[axis]
+        each = -((start - stop) // mesh.size(axis))
+        block[dimension] = min(start + place * each, stop), min(start + (place + 1) * each, stop)
+    return tuple(block)
+
+
+def cuts_of(tensor: Any) -> list[int] | None:
+    """The mesh's axes that cut it, in their order. None if a shard is not one block.
+
+    A placement with a `split_factor` cuts each of so many parts. That gives one block only if
+    later axes have made those parts, as when `fully_shard` follows tensor parallelism.
+    """
+    cuts: dict[int, list[int]] = {}
+    for axis, placement in reversed([*enumerate(tensor.placements)]):
+        if hasattr(placement, "dim") and tensor.device_mesh.size(axis) > 1:
+            later = cuts.setdefault(placement.dim, [])
+            parts = [*accumulate(map(tensor.device_mesh.size, later), mul, initial=1)]
+            if (factor := getattr(placement, "split_factor", 1)) not in parts:
+                return None
+            later.insert(parts.index(factor), axis)
+    return [axis for axes in cuts.values() for axis in axes]
 
 
 def blocks_of(processes: Processes, tensors: Sequence[Tensor]) -> list[tuple[blocks.Block, ...]]:

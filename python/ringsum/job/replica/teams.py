@@ -9,7 +9,7 @@ from torch import nn
 
 from ringsum.job.errors import JobError
 from ringsum.replicas import fsdp
-from ringsum.replicas.shards import is_dtensor
+from ringsum.replicas.shards import PACKED, cuts_of, is_dtensor
 
 _MESH = (
     'Give Job replica=mesh, with mesh_dim_names=("dp", "tp"). Give parallelize_module mesh["tp"], '
@@ -65,6 +65,8 @@ class Teams:
                 is_over_teams = sorted(self.captains[rank] for rank in ranks) == self.seated
                 if others != max(1, len(ranks)) or (ranks and not is_over_teams):
                     raise JobError(f"{name} is not cut as the replica's mesh says. {_MESH}")
+                if groups and cuts_of(parameter) is None:
+                    raise JobError(f"{name} {PACKED}")
             for name, buffer in module.state_dict(prefix=f"{root}.", keep_vars=True).items():
                 if is_dtensor(buffer) and not isinstance(buffer, nn.Parameter):
                     raise JobError(

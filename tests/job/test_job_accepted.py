@@ -91,8 +91,8 @@ def each_fourth_step(length):
         if step % 4 == 3:
             self.state["scheduler"].step()
 
-    falling = one(LambdaLR, lr_lambda=lambda place: 1 - place / length)
-    return variant(falling, move=move, options={"config": {"length": length}})
+    script = one(LambdaLR, lr_lambda=lambda place: 1 - place / length)
+    return variant(script, move=move, options={"config": {"length": length}})
 
 
 PLATEAU = variant(
@@ -106,7 +106,14 @@ def in_a_row(optimizer):
     return SequentialLR(optimizer, [LinearLR(optimizer), CosineAnnealingLR(optimizer, 20)], [10])
 
 
+def falling(step, *, length):
+    return 1 - step / length
+
+
 FOLLOWED = {
+    "the rate of transformers' schedule": [
+        one(LambdaLR, each, lr_lambda=partial(falling, length=STEPS)) for each in (0.1, 0.03)
+    ],
     "no scheduler": [one(CosineAnnealingLR, T_max=RESUMED), NONE],
     "the rate of two schedulers": [warming(20), warming(20, rate=0.03)],
     "the rate of a sequence": [one(in_a_row), one(in_a_row, 0.03)],
@@ -116,6 +123,9 @@ FOLLOWED = {
     "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
 }
 REFUSED = {
+    "the length of transformers' schedule": [
+        one(LambdaLR, lr_lambda=partial(falling, length=each)) for each in (RESUMED, STEPS)
+    ],
     "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
     "its growth": [one(CosineAnnealingWarmRestarts, T_0=3, T_mult=each) for each in (1, 2)],
     "a cycle of momentum": [one(OneCycleLR, max_lr=0.1, total_steps=each) for each in (9, 20)],

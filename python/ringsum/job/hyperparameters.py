@@ -8,6 +8,8 @@ scheduler cannot, since most compute each rate from the last one, so a changed o
 import json
 from collections.abc import Iterator, Mapping
 from copy import deepcopy
+from functools import partial
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -46,6 +48,7 @@ class Hyperparameters:
         self._ours: dict[str, Any] = {
             "first": {name: _settings_of(each) for name, each in known.items()},
             "own": {name: _numbers_of(each, name) for name, each in self._own.items()},
+            "arguments": {name: _arguments_of(each) for name, each in self._schedulers.items()},
             "modes": modes.state_dict(),
             "names": modes.names,
         }
@@ -84,7 +87,10 @@ class Hyperparameters:
         """After a resume. `is_accepted` says that something in the job's identity has changed."""
         old, new, bases = self._saved["first"], self._ours["first"], self._saved.get("bases", {})
         for name in self._schedulers:
-            if name not in old or _differ(_chosen(old[name]), _chosen(new[name])):
+            ours = self._ours["arguments"][name]
+            theirs = self._saved.get("arguments", {}).get(name, ours)  # 0.3.0 saved none.
+            has_others = any(theirs.get(key, each) != each for key, each in ours.items())
+            if name not in old or has_others or _differ(_chosen(old[name]), _chosen(new[name])):
                 raise _refusal(f"{name} is new, or has other settings than the checkpoint's")
         for name, each in self._own.items() if is_accepted else ():
             first, now = self._saved.get("own", {}).get(name, {}), _numbers_of(each, name)
@@ -223,6 +229,21 @@ def _settings_of(each: Any) -> Any:
     if isinstance(each, Optimizer):
         return plain(dict(enumerate(each.param_groups)))
     return plain(each.state_dict())
+
+
+def _arguments_of(scheduler: Any, path: str = "") -> dict[str, float]:
+    """The numbers in each `partial` that gives its rates, as transformers' schedules are made.
+
+    Its `state_dict` lacks them.
+    """
+    found = {}
+    for at, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        if isinstance(function, partial):
+            given = (*enumerate(function.args), *function.keywords.items())
+            found |= {f"{path}{at}.{k}": float(v) for k, v in given if isinstance(v, Real)}
+    for at, part in enumerate(getattr(scheduler, "_schedulers", ())):
+        found |= _arguments_of(part, f"{path}{at}/")
+    return found
 
 
 def _chosen(value: Any) -> Any:

@@ -304,14 +304,14 @@ def test_one_new_tensor_under_two_keys_is_refused_since_a_load_would_part_them()
         state.tensors()
 
 
-def test_an_object_that_is_empty_at_the_start_or_gives_copies_needs_no_declaration():
-    class Late(Window):
-        meaning = None
-
+def test_an_object_that_gives_copies_of_tensors_that_a_load_replaces_must_be_declared():
+    class Cloning(Window):
         def state_dict(self):
             return {"one": self.one.clone(), "other": self.other.clone()}
 
-    check(Late)
+    check(Cloning)
+    with pytest.raises(Unsupported, match=r"Declare ByValue\(part\)"):
+        state_with(variant(Cloning, meaning=None)())
 
 
 def test_a_job_refuses_an_undeclared_meaning_before_its_first_step(launch):

@@ -25,6 +25,11 @@ class Dtype(NamedTuple):
     exponent: int = 0
     """The bits that are all set in a value that is not finite."""
 
+    @property
+    def is_raw(self) -> bool:
+        """Safetensors has no such type, so a file lists each value as a row of bytes."""
+        return not self.code
+
 
 DTYPES = {
     "bool": Dtype("BOOL", 1),
@@ -37,6 +42,10 @@ DTYPES = {
     "float32": Dtype("F32", 4, 0x7F80 << 16),
     "float64": Dtype("F64", 8, 0x7FF0 << 48),
     "complex64": Dtype("C64", 8, 0x7F80 << 16),
+    "complex32": Dtype("", 4, 0x7C00),
+    "complex128": Dtype("", 16, 0x7FF0 << 48),
+    **{f"float8_{form}": Dtype("", 1) for form in ("e4m3fnuz", "e5m2fnuz", "e8m0fnu")},
+    "float4_e2m1fn_x2": Dtype("", 1),
 }
 
 
@@ -101,8 +110,9 @@ def safetensors_head(specs: Iterable[Spec], metadata: Mapping[str, str]) -> byte
     at = 0
     for spec in specs:
         offsets = [at, at := at + spec.nbytes]
-        code = DTYPES[spec.dtype].code
-        table[spec.name] = {"dtype": code, "shape": spec.shape, "data_offsets": offsets}
+        kind = DTYPES[spec.dtype]
+        code, shape = ("U8", [*spec.shape, kind.size]) if kind.is_raw else (kind.code, spec.shape)
+        table[spec.name] = {"dtype": code, "shape": shape, "data_offsets": offsets}
     text = json.dumps(table, separators=(",", ":")).encode()
     text += b" " * (-len(text) % 8)
     return len(text).to_bytes(8, "little") + text

@@ -28,6 +28,9 @@ class Origins:
         found = ((at, (id(part), form_of(part))) for at, part in mutable_parts(self._declared))
         return {at: self._keys[mark] for at, mark in found if mark in self._keys}
 
+    def has(self, part: Any) -> bool:
+        return (id(part), form_of(part)) in self._keys
+
     def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
         return {at: self._parts[first] for at, first in origins.items() if first in self._parts}
 

@@ -25,6 +25,8 @@ class Modes:
         }
         """Of the parameters or layers that the flags stand for, a line each."""
         self._loaded: _Flags = {}
+        layers = (layer for root in roots.values() for layer in root.modules())
+        self._switched = {p: None for layer in layers for p in _within_reach_of_train(layer)}
 
     def state_dict(self) -> dict[str, bytes]:
         thawed = {k: bytes([p.requires_grad for p in v]) for k, v in self._parameters.items()}
@@ -67,13 +69,25 @@ class Modes:
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
+        """A layer may merge an adapter into a frozen weight for it, which undoing would round."""
         before = self.state_dict()
+        weights = {p: p.data.clone() for p in self._switched if not p.requires_grad}
         for root in self._roots.values():
             root.eval()
         try:
             yield
         finally:
             self._set(before)
+            for parameter, values in weights.items():
+                parameter.data.copy_(values)
+
+
+def _within_reach_of_train(layer: nn.Module) -> list[nn.Parameter]:
+    """If it has a `train` of its own: its parameters, and those of its plain layers."""
+    if type(layer).train is nn.Module.train:
+        return []
+    plain = (each for each in layer.children() if next(each.children(), None) is None)
+    return [p for each in (layer, *plain) for p in each.parameters(recurse=False)]
 
 
 @contextmanager

@@ -21,12 +21,14 @@ from ringsum.torch.states import (
     InPlace,
     bare,
     is_container,
+    let_go,
     mutable_parts,
     own_tensors,
+    reachable_tensors,
     state_of,
     try_load,
 )
-from ringsum.torch.trees import Keys, dense_parts, memory_of, path_of
+from ringsum.torch.trees import Keys, dense_parts, path_of
 
 _OWNERS = nn.Module, Optimizer, Tensor
 """Training writes into their tensors."""
@@ -51,10 +53,9 @@ class Sharing:
             )
         self._shared = self._find_shared(states := self._states())
         self._kept = {
-            (name, *at): part
+            name: own_tensors(each)
             for name, each in self._declared.items()
             if isinstance(each, InPlace)
-            for at, part in own_tensors(each).items()
         }
         """The tensors that the objects which are `InPlace` had at the start."""
         self._twins = self._find_twins(states)
@@ -63,17 +64,18 @@ class Sharing:
 
     def note_load(self) -> None:
         """A tensor that was only a placeholder, of another shape, is now the job's."""
-        parts = dict(dense_parts(self._states())) if self._kept else {}
-        self._kept = {at: parts[at] for at in self._kept if at in parts}
+        for name, kept in self._kept.items():
+            parts = reachable_tensors(self._declared[name], kept)
+            self._kept[name] = {at: parts[at] for at in kept if at in parts}
 
     def check(self) -> None:
         states = self._states()
-        parts = dict(dense_parts(states)) if self._kept else {}
-        for at, first in self._kept.items():
-            if at not in parts or memory_of(parts[at]) != memory_of(first):
+        for name, kept in self._kept.items():
+            if lost := let_go(self._declared[name], kept):
                 raise JobError(
-                    f"the state's {path_of(at)} was replaced, though {at[0]} is InPlace. Write "
-                    f"into it with copy_(), or declare ByValue({at[0]}) if nothing else holds it"
+                    f"the state's {path_of((name, *lost[0]))} was replaced, though {name} is "
+                    f"InPlace. Write into it with copy_(), or declare ByValue({name}) if nothing "
+                    "else holds it"
                 )
         if changed := sorted(self._find_shared(states) ^ self._shared, key=repr):
             at, owner = changed[0]

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,9 +12,11 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum import checkpoints
+from ringsum.checkpoints.layout import DTYPES
 from ringsum.core.buffers import Buffer
 from ringsum.job.containers import Origins, tie_homes, ties_in
 from ringsum.job.errors import JobError, blaming
+from ringsum.job.late_buffers import LateBuffers
 from ringsum.job.sharing import Sharing
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import (
@@ -28,11 +30,11 @@ from ringsum.torch.states import (
     state_of,
 )
 from ringsum.torch.tensor_bytes import buffer_of
-from ringsum.torch.trees import Keys, path_of
+from ringsum.torch.trees import Keys, dense_parts, path_of
 
 SORTED_KEYS = "sorted-keys"
 """The name by which a launch accepts that 0.2.0 has lost the order of an object's keys."""
-OWED, _ORIGINS, _TIES = "(owed)", "(origins)", "(ties)"
+OWED, _ORIGINS, _TIES, _LATE = "(owed)", "(origins)", "(ties)", "(late buffers)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
@@ -51,6 +53,11 @@ class State:
             for name, each in objects.items()
             if is_container(each)
         }
+        self._late = {
+            name: LateBuffers(bare(each))
+            for name, each in scripts.items()
+            if isinstance(bare(each), nn.Module)
+        }
         self.accepts_sorted_keys = False
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
@@ -64,14 +71,33 @@ class State:
         self.check_sharing()
         codes, listed = {}, []
         for name, each in self._objects.items():
-            codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
+            order, is_made_anew = self._orders.get(name, ()), self._made_anew(name)
+            codes[name], packer = encoded(name, each, self.packer, order, is_made_anew)
             is_moment = isinstance(bare(each), Optimizer) or name == OWED
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
         if ties := ties_in(self._containers):
             codes[_TIES] = Packer().encode(ties)
+        if late := {name: names for name, each in self._late.items() if (names := each.names())}:
+            codes[_LATE] = Packer().encode(late)
         return json.dumps(codes).encode(), listed
+
+    def _made_anew(self, name: str) -> Callable[[Any], bool]:
+        """Which of an object's tensors a load hands over, and neither fills nor lays out itself."""
+        each = self._objects[name]
+        if name in self._origins:
+            return lambda part: not self._origins[name].has(part)
+        if isinstance(optimizer := bare(each), Optimizer):
+            laid_out = {
+                id(moment)
+                for parameter, moments in optimizer.state.items()
+                if isinstance(parameter, Tensor)
+                for _, moment in dense_parts(moments)
+                if isinstance(moment, Tensor) and moment.stride() == parameter.stride()
+            }
+            return lambda part: id(part) not in laid_out and not isinstance(part, nn.Parameter)
+        return lambda _: isinstance(each, ByValue) and not isinstance(bare(each), nn.Module)
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
         is_exposed = isinstance(tensor := packer.tensors[path], nn.Parameter)
@@ -126,6 +152,8 @@ class State:
             with blaming(f"loading the job's {name} into this script's"):
                 value = saved if _IS_ORDERED in incoming else self._unsorted(name, saved)
                 keys = [*value] if type(value) is dict else []
+                if name in self._late:
+                    self._late[name].make_like(value, incoming.get(_LATE, {}).get(name, ()))
                 load_into(each, value, self._homes.get(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
@@ -202,10 +230,21 @@ def _keys_of(each: Any) -> list[Any]:
 
 
 def encoded(
-    name: str, each: Any, kind: type[Packer] = Packer, order: Sequence[Any] = ()
+    name: str,
+    each: Any,
+    kind: type[Packer] = Packer,
+    order: Sequence[Any] = (),
+    is_made_anew: Callable[[Any], bool] = lambda _: False,
 ) -> tuple[Any, Packer]:
     """One object's state. Other kinds may untie tensors as they load, so their ties are ignored."""
     keeps_ties = isinstance(bare(each), nn.Module | dict | list) or isinstance(each, ByValue)
-    packer = kind(is_strict=True, keeps_ties=keeps_ties)
+    packer = kind(is_strict=True, keeps_ties=keeps_ties, is_made_anew=is_made_anew)
     with blaming(f"{name}.state_dict()"):
-        return packer.encode(in_order(state_of(each), order), name), packer
+        code = packer.encode(in_order(state_of(each), order), name)
+    for path, tensor in packer.tensors.items():
+        if dtype_name(tensor) not in DTYPES:
+            raise JobError(
+                f"the state's {path} is {tensor.dtype}, which no checkpoint can hold. Keep its "
+                "view(torch.uint8) in the state"
+            )
+    return code, packer

@@ -2,7 +2,7 @@
 
 import json
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -45,6 +45,8 @@ class Part:
         """Other values are in the metadata, and so are the ties, as safetensors itself has them."""
         named = {self._key(n): t for n, t in self.tensors.items() if self._key(n) not in self.ties}
         kinds = {k: dtype if dtype and "float" in t.dtype else t.dtype for k, t in named.items()}
+        if odd := [name for name, kind in kinds.items() if DTYPES[kind].is_raw]:
+            raise Refused(f"{odd[0]} is {kinds[odd[0]]}, which safetensors lacks. Export to .pt")
         names = sorted(named, key=lambda name: -DTYPES[kinds[name]].size)
         specs = [Spec(name, kinds[name], named[name].shape) for name in names]
         metadata = self.ties | {"format": "pt", "step": str(self.step)}
@@ -118,15 +120,20 @@ def _other_values(code: Any, path: str) -> Iterator[tuple[str, Any]]:
 
 
 def _at(state: Any, path: str) -> Any:
+    from ringsum.torch.packing import versions_of, with_versions
+
     if not path:
         return state
     pairs = {str(k): v for k, v in (state.items() if isinstance(state, dict) else enumerate(state))}
     for key, value in pairs.items():
         if f"{path}/".startswith(f"{key}/"):
             return _at(value, path[len(key) + 1 :])
-    return {
-        k[len(path) + 1 :]: v for k, v in pairs.items() if k.startswith((f"{path}/", f"{path}."))
-    }
+
+    def under_path(named: Mapping[str, Any]) -> dict[str, Any]:
+        starts = f"{path}/", f"{path}."
+        return {k[len(path) + 1 :]: v for k, v in named.items() if k.startswith(starts)}
+
+    return with_versions(under_path(pairs), under_path(versions_of(state)))
 
 
 def _plain(value: Any, cast: Callable[[Any], Any]) -> Any:

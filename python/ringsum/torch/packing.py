@@ -7,7 +7,7 @@ sending nor loading copies one that is contiguous.
 import json
 from bisect import bisect
 from collections import Counter, OrderedDict, deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import accumulate
 from typing import Any
 
@@ -25,6 +25,8 @@ _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _SEQUENCES = {kind.__name__: kind for kind in (list, tuple, set, frozenset, torch.Size)}
 _SPARSE = {str(each): each for each in (torch.sparse_coo, torch.sparse_csr, torch.sparse_csc)}
 _QUANTIZED = torch.qint8, torch.quint8, torch.qint32
+_PLACES = "(places)"
+"""Under a sparse tensor's path, where it stores values. It is there only if some of those are 0."""
 _BASES: dict[type, Any] = {Mapping: dict, list: list, tuple: tuple}
 
 
@@ -35,10 +37,18 @@ class Packer:
         is_strict: It refuses what would come back as another type, as a `defaultdict` would.
             A module's `state_dict` then keeps its layers' versions, wherever it lies.
         keeps_ties: A tensor that is met again is not repeated.
+        is_made_anew: Whether a load has no tensor to fill for this one. It then gives the new one
+            the same order of dimensions in memory, and the same `requires_grad`.
     """
 
-    def __init__(self, *, is_strict: bool = False, keeps_ties: bool = False) -> None:
-        self._is_strict, self._keeps_ties = is_strict, keeps_ties
+    def __init__(
+        self,
+        *,
+        is_strict: bool = False,
+        keeps_ties: bool = False,
+        is_made_anew: Callable[[Any], bool] = lambda _: False,
+    ) -> None:
+        self._is_strict, self._keeps_ties, self._is_made_anew = is_strict, keeps_ties, is_made_anew
         self._path_of: dict[int, str] = {}
         self.tensors: dict[str, Tensor] = {}
         self.aliases: dict[str, list[str]] = {}
@@ -92,8 +102,12 @@ class Packer:
         elif value.layout in _SPARSE.values():
             kind, tensor = "sparse", value.detach().to_dense()
             layout = [str(value.layout), value.dense_dim()]
+            if (places := _places_of(value.detach())) is not None:
+                layout.append(self.encode(places, _in(path, _PLACES)))
         else:
             kind, tensor = "tensor", value.to_dense()
+        if not layout and (traits := _traits_of(value)) and self._is_made_anew(value):
+            layout = [traits]
         self.tensors[path] = tensor
         return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu, *layout]
 
@@ -131,7 +145,7 @@ class Unpacking:
             return code
         kind, content, *rest = code
         if kind == "scalar":
-            return np.dtype(content).type(rest[0])
+            return np.array(rest[0], content)[()]
         if kind == "bytes":
             return bytes.fromhex(content)
         if kind == "tied":
@@ -149,13 +163,17 @@ class Unpacking:
     def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
         if kind == "shard":
             return self._as_shard(self._decode(content, path), *rest)
+        places = (
+            self._decode(rest[4], _in(path, _PLACES)) if kind == "sparse" and rest[4:] else None
+        )
         if path not in self._rooms:
             self._rooms[path] = self._room(path, getattr(torch, content), *rest[:2])
         if kind == "sparse":
-            return _as_sparse(self._rooms[path], *rest[2:])
+            return _as_sparse(self._rooms[path], places, *rest[2:4])
         if kind == "quantized":
             return private.as_quantized(self._rooms[path], *rest[2:])
-        return self._rooms[path].numpy() if kind == "array" else self._rooms[path]
+        tensor = _with_traits(self._rooms[path], **rest[2]) if rest[2:] else self._rooms[path]
+        return tensor.numpy() if kind == "array" else tensor
 
     def _room(self, path: str, dtype: torch.dtype, shape: list[int], is_cpu: bool) -> Tensor:
         ours = self._ours.get(path)
@@ -198,11 +216,54 @@ def dtype_name(tensor: Tensor) -> str:
     return str(tensor.dtype).removeprefix("torch.")
 
 
-def _as_sparse(dense: Tensor, layout: str | None = None, dense_dim: int = 0) -> Tensor:
+def _traits_of(value: Any) -> dict[str, Any]:
+    """Those that differ from a new tensor's. Products round by the order of the dimensions."""
+    traits: dict[str, Any] = {}
+    if isinstance(value, np.ndarray):
+        strides, is_in_order = value.strides, value.flags.c_contiguous
+    else:
+        strides, is_in_order = value.stride(), value.is_contiguous()
+        traits |= {"requires_grad": True} if value.requires_grad and value.is_leaf else {}
+    if not is_in_order and min(strides) > 0:
+        long = [at for at, length in enumerate(value.shape) if length > 1]
+        if (order := sorted(long, key=lambda at: -strides[at])) != long:
+            traits["order"] = [at for at in range(len(strides)) if at not in long] + order
+    return traits
+
+
+def _with_traits(
+    tensor: Tensor, order: list[int] | None = None, requires_grad: bool = False
+) -> Tensor:
+    if order:
+        form: dict[str, Any] = {"dtype": tensor.dtype, "device": tensor.device}
+        tensor = torch.empty_permuted(tensor.shape, order, **form).copy_(tensor.detach())
+    return tensor.requires_grad_() if requires_grad else tensor
+
+
+def _places_of(sparse: Tensor) -> Tensor | None:
+    """A mask of the places at which it stores values, unless its dense form shows them all."""
+    stored = sparse.to_sparse().coalesce()
+    indices, values = stored.indices(), stored.values()
+    if not values.numel() or (values != 0).reshape(len(values), -1).any(1).all():
+        return None
+    places = torch.zeros(stored.shape[: len(indices)], dtype=torch.bool, device=indices.device)
+    places[tuple(indices)] = True
+    return places
+
+
+def _as_sparse(
+    dense: Tensor, places: Tensor | None, layout: str | None = None, dense_dim: int = 0
+) -> Tensor:
     """0.2.0 saved no layout, and meant that of an embedding's gradient."""
     if layout is None:
         return dense.to_sparse(1)
-    return dense.to_sparse(layout=_SPARSE[layout], dense_dim=dense_dim)
+    if places is None:
+        return dense.to_sparse(layout=_SPARSE[layout], dense_dim=dense_dim)
+    indices = places.nonzero().T
+    stored = torch.sparse_coo_tensor(
+        indices, dense[tuple(indices)], dense.shape, check_invariants=False
+    )
+    return stored.coalesce().to_sparse(layout=_SPARSE[layout])
 
 
 def _scales_of(tensor: Tensor) -> list[Any]:

@@ -13,8 +13,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from copy import copy
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, reduce
 from itertools import count
+from operator import getitem
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import parameters_of, with_inner
+from ringsum.torch.tensor_bytes import checksum
 from ringsum.torch.trees import Keys, dense_parts, memory_of, path_of, with_parts
 
 
@@ -33,8 +35,9 @@ from ringsum.torch.trees import Keys, dense_parts, memory_of, path_of, with_part
 class InPlace:
     """Declares that a load fills this object's tensors, so that all who hold one see the values.
 
-    Its `load_state_dict` is then handed its own tensors. A `Job` refuses to go on if one that the
-    object had at the start is replaced.
+    Its `load_state_dict` is then handed its own tensors. If its `state_dict` gives copies, the
+    attributes that a load replaces are filled and put back. A `Job` refuses to go on if a tensor
+    that the object had at the start is replaced.
     """
 
     part: Any
@@ -90,14 +93,48 @@ def rooms_of(each: Any) -> Any:
 
 
 def own_tensors(each: Any) -> dict[Keys, Any]:
-    """Those that an object or a layer's extra state gives without copying them."""
+    """Those that an object or a layer's extra state gives, keyed as in `reachable_tensors`.
+
+    Where an object gives a copy, they are its attributes that have the copy's values.
+    """
     part = bare(each)
     if isinstance(part, Optimizer | LRScheduler) or not hasattr(part, "state_dict"):
         return {}
     first = dict(dense_parts(state_of(part)))
     if isinstance(part, nn.Module):
-        first = {at: tensor for at, tensor in first.items() if _is_extra(at[0])}
-    return _still_held(part, first)
+        return _still_held(part, {at: x for at, x in first.items() if _is_extra(at[0])})
+    own = _still_held(part, first)
+    copies = {_values_of(tensor) for at, tensor in first.items() if at not in own}
+    shapes = {shape for shape, *_ in copies}
+    held = dense_parts(_attributes_of(part)) if copies else ()
+    return own | {at: x for at, x in held if x.shape in shapes and _values_of(x) in copies}
+
+
+def reachable_tensors(each: Any, wanted: Iterable[Keys]) -> dict[Keys, Any]:
+    """Those in an object's state, and in each of its attributes that a wanted key is under."""
+    named = {at[0] for at in wanted if at}
+    attributes = {key: x for key, x in _attributes_of(bare(each)).items() if key in named}
+    return dict(dense_parts(state_of(each))) | dict(dense_parts(attributes))
+
+
+class _Attribute(str):
+    """The name of one, as the first of a tensor's keys. It equals no key of a state."""
+
+    def __eq__(self, other: object) -> bool:
+        return type(other) is _Attribute and super().__eq__(other)
+
+    __hash__ = str.__hash__
+
+
+def _attributes_of(part: Any) -> dict[_Attribute, Any]:
+    return {_Attribute(name): each for name, each in getattr(part, "__dict__", {}).items()}
+
+
+def _values_of(part: Any) -> tuple[Any, ...]:
+    """Equal for a tensor or an array, and a copy of it on any device."""
+    if isinstance(part, np.ndarray):
+        return part.shape, hash(part.tobytes())
+    return tuple(part.shape), part.dtype, checksum(private.local(part)).item()
 
 
 def try_load(name: str, each: Any, *, shares_lists: bool = False) -> None:
@@ -118,8 +155,7 @@ def load_strictly(
 ) -> None:
     """Raises if the load lets go of any of the `kept` tensors, unless that is declared."""
     load_into(each, value, None, former)
-    held = _still_held(each, kept)
-    if not isinstance(each, ByValue) and (lost := [at for at in kept if at not in held]):
+    if not isinstance(each, ByValue) and (lost := let_go(each, kept)):
         ways = f"ByValue({name}) if nothing else holds it, or it is a constant"
         if not isinstance(each, InPlace):
             ways += f", and InPlace({name}) if something must follow it"
@@ -130,8 +166,14 @@ def load_strictly(
         )
 
 
+def let_go(each: Any, tensors: Mapping[Keys, Any]) -> list[Keys]:
+    """The keys of those that the object no longer has."""
+    held = _still_held(each, tensors)
+    return [at for at in tensors if at not in held]
+
+
 def _still_held(each: Any, tensors: Mapping[Keys, Any]) -> dict[Keys, Any]:
-    now = dict(dense_parts(state_of(each))) if tensors else {}
+    now = reachable_tensors(each, tensors) if tensors else {}
     return {k: v for k, v in tensors.items() if k in now and memory_of(now[k]) == memory_of(v)}
 
 
@@ -175,11 +217,16 @@ def load_into(
             homes = {} if isinstance(each, ByValue) else _present_homes(part, value)
         _fill(part, _with_parts_at_home(value, (), homes))
         return
-    if isinstance(each, InPlace):
-        own = {at: home for at, home in own_tensors(each).items() if _is_writable(home)}
-        fit = ((at, x) for at, x in dense_parts(value) if form_of(own.get(at)) == form_of(x))
-        value = with_parts(value, {at: _fill(own[at], saved) for at, saved in fit})
-    _load(part, former or {}, value)
+    if not isinstance(each, InPlace):
+        return _load(part, former or {}, value)
+    own = {at: home for at, home in own_tensors(each).items() if _is_writable(home)}
+    fit = ((at, x) for at, x in dense_parts(value) if form_of(own.get(at)) == form_of(x))
+    _load(part, former or {}, with_parts(value, {at: _fill(own[at], saved) for at, saved in fit}))
+    for at, new in reachable_tensors(part, own).items():
+        if at and type(at[0]) is _Attribute and form_of(own.get(at)) == form_of(new):
+            *way, last = str(at[0]), *at[1:]
+            if isinstance(holder := reduce(getitem, way, vars(part)), dict | list):
+                holder[last] = _fill(own[at], new)
 
 
 def _load(each: Any, former: Mapping[Tensor, torch.dtype], value: Any) -> None:
@@ -298,19 +345,25 @@ def _undo_casts(
     Only a moment that had its parameter's type follows that into another precision.
     """
     for index, parameter in enumerate(parameters_of(optimizer)):
+        moments = optimizer.state.get(parameter, {})
         for key, value in saved.get(index, {}).items():
-            loaded = optimizer.state.get(parameter, {}).get(key)
-            if isinstance(value, deque):
-                optimizer.state[parameter][key] = value  # It would lose its `maxlen`.
-            if not isinstance(value, Tensor) or not isinstance(loaded, Tensor):
-                continue
-            if value.layout is not torch.strided:
-                continue
-            is_count = key == "step" or value.dim() == 0 < parameter.dim()
-            follows = value.dtype == former.get(parameter) and not is_count
-            dtype = parameter.dtype if follows else value.dtype
-            if value.shape == parameter.shape and not parameter.is_contiguous():
-                like = torch.empty_like(parameter, dtype=dtype)
-                optimizer.state[parameter][key] = like.copy_(value)
-            elif loaded.dtype != dtype:
-                optimizer.state[parameter][key] = value.to(loaded.device, dtype)
+            if key in moments:
+                moments[key] = _uncast(key, value, moments[key], parameter, former.get(parameter))
+
+
+def _uncast(key: Any, saved: Any, loaded: Any, parameter: Tensor, was: torch.dtype | None) -> Any:
+    uncast = partial(_uncast, parameter=parameter, was=was)
+    if isinstance(saved, deque | str) and type(loaded) is type(saved):
+        return saved  # The one has lost its `maxlen`, and the other its text.
+    if isinstance(saved, dict) and type(loaded) is dict and saved.keys() == loaded.keys():
+        return _fill(copy(saved), {k: uncast(k, saved[k], each) for k, each in loaded.items()})
+    if type(saved) in (list, tuple) and type(loaded) is type(saved) and len(saved) == len(loaded):
+        return type(saved)(map(partial(uncast, key), saved, loaded))
+    if not (isinstance(saved, Tensor) and isinstance(loaded, Tensor)):
+        return loaded
+    is_count = key == "step" or saved.dim() == 0 < parameter.dim()
+    dtype = parameter.dtype if saved.dtype == was and not is_count else saved.dtype
+    is_plain = saved.layout is torch.strided and saved.is_contiguous()
+    if is_plain and saved.shape == parameter.shape and not parameter.is_contiguous():
+        return torch.empty_like(parameter, dtype=dtype).copy_(saved)
+    return loaded if loaded.dtype == dtype else saved.to(loaded.device, dtype)

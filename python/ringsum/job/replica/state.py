@@ -143,7 +143,7 @@ def _as_like(own: Tensor, like: Any) -> Tensor:
 class _WholePacker(Packer):
     """It describes a DTensor as a plain one, and collects this process's shard."""
 
-    def __init__(self, **options: bool) -> None:
+    def __init__(self, **options: Any) -> None:
         super().__init__(**options)
         self.sharded: dict[str, Tensor] = {}
 
@@ -162,8 +162,10 @@ class _WholeUnpacking(Unpacking):
         super().__init__(header, ours, device)
 
     def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
-        self.shapes[path] = rest[0]
         if (like := self._like(path, rest[0])) is None:
-            return super()._decode_tensor(path, kind, content, *rest)
-        shape = [*private.local(like).shape]
-        return _as_like(super()._decode_tensor(path, kind, content, shape, rest[1]), like)
+            tensor = super()._decode_tensor(path, kind, content, *rest)
+        else:
+            shape = [*private.local(like).shape]
+            tensor = _as_like(super()._decode_tensor(path, kind, content, shape, rest[1]), like)
+        self.shapes[path] = rest[0]  # After a sparse tensor's places, as its buffer is.
+        return tensor

@@ -395,6 +395,13 @@ def test_flush_epochs_makes_a_checkpoint_at_an_epochs_end_exact(wrap):
     assert [model.last_step.flushed for _ in steps_of(model, loader)] == [False] * 9 + [True]
 
 
+def test_flush_epochs_holds_after_a_resume_just_before_an_epochs_last_step(wrap):
+    loader = plain(model := wrap(Counting()), flush_epochs=True)
+    model.step = 9
+    loader.resume_at(9)
+    assert [model.last_step.flushed for _ in steps_of(model, loader)] == [True]
+
+
 @pytest.mark.parametrize(("said", "done"), [(2, 1), (1, 2)])
 def test_a_script_that_accumulates_otherwise_than_it_said_is_refused(wrap, said, done):
     model = counting(wrap)

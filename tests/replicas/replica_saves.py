@@ -21,6 +21,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as checkpoints
 from ringsum.core import drafts
+from ringsum.torch import checkpoint
 
 
 def a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new(layout, stage):
@@ -61,6 +62,20 @@ def a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new(layout, stage):
     assert_holds(int(stage in ("delete", "take")))
     assert not any(run(script)) and not any(Path().glob("*.draft")) and not Path("old").exists()
     assert_holds(1)
+
+
+def all_processes_may_save_ringsum_state_at_once():
+    """Each has written its draft before any is put in place."""
+
+    def script(_):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        usual = checkpoint.put_in_place
+        checkpoint.put_in_place = lambda *paths: dist.barrier(replica()) or usual(*paths)
+        model.ringsum_state.save("last")
+        model.ringsum_state.load("last")
+
+    assert not any(run(script)) and not any(Path("last").glob("*.draft"))
 
 
 def a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last():

@@ -17,6 +17,7 @@ def run():
     [
         *(f"{KILL} sharded {at}" for at in ("open", "shard", "seal", "publish", "delete", "take")),
         f"{KILL} zero shard",
+        "all_processes_may_save_ringsum_state_at_once",
         "a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last",
         "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
         "sharded_tensors_are_saved_whole_whatever_holds_them",

@@ -18,6 +18,7 @@ from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.numbering import Numbering
+from ringsum.integrations.unclaimed import Unclaimed
 from ringsum.torch.data.other_orders import OnOtherOrder, OtherOrders
 from ringsum.torch.data.prefetch import loading_settings
 from ringsum.torch.data.samplers import is_stream
@@ -57,7 +58,7 @@ class Accelerator(accelerate.Accelerator):
         self._given_optimizers: list[Optimizer] = []
         self._loaders: list[epochs.Epochs] = []
         self._trained: list[Any] = []
-        self._numbering = Numbering()
+        self._numbering, self._unclaimed = Numbering(), Unclaimed()
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
         check_accelerator(self)
@@ -124,7 +125,8 @@ class Accelerator(accelerate.Accelerator):
             order["shuffle"] = isinstance(data_loader.sampler, RandomSampler)
             batches = BalancedBatches(data_loader, self._lengths, data_loader.batch_size, **order)
             prepared = on_device(self, rebatched(data_loader, batches))
-        self._loaders.append(loader := epochs.extended(prepared, self._trained, self._others))
+        loader = epochs.extended(prepared, self._trained, self._others, self._unclaimed)
+        self._loaders.append(loader)
         if is_balanced or (self.use_seedable_sampler and self.dataloader_config.data_seed is None):
             loader.passes.generators.keep_always("initial_seed")  # It is torch.initial_seed().
         return loader
@@ -142,7 +144,7 @@ class Accelerator(accelerate.Accelerator):
 
     def free_memory(self, *objects: Any) -> Any:
         self.ringsum.close()
-        self._trained, self._loaders = [], []
+        self._trained, self._loaders, self._unclaimed = [], [], Unclaimed()
         return super().free_memory(*objects)
 
     def save_state(
@@ -190,6 +192,7 @@ class Accelerator(accelerate.Accelerator):
         if not any(loader.is_in_epochs for loader in self._loaders):
             for model, step in zip(self._trained, steps, strict=False):
                 vars(model)["step"] = step
+            self._unclaimed.keep(saved, len(self._loaders))
         if epochs.load(self._loaders, saved, path.parent, self._others):
             self.step = 0  # Those loaders resume at a step's first batch.
 
@@ -215,7 +218,8 @@ class Accelerator(accelerate.Accelerator):
         steps = [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts]
         is_mid_step = any(each.get("is_mid_step") for each in states.values())
         unapplied = None if held is None else held + self.step % self.gradient_accumulation_steps
-        return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied, is_mid_step)
+        places = epochs.state_dict(self._loaders, self._unclaimed, unapplied, is_mid_step)
+        return states | {"steps": steps} | places
 
 
 def check_accelerator(accelerator: accelerate.Accelerator) -> None:

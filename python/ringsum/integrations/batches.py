@@ -35,7 +35,9 @@ class BalancedBatches:
         )
         self.initial_seed = self._deal.seed
         """Named as in Accelerate's own sampler. A resume under Accelerate puts it back."""
-        self.batch_size, self._count = size, len(self._turns())
+        self.batch_size, self._count = size, len(self._turns(self._deal.workers, size))
+        self.deals: Sequence[Sequence[int]] = ()
+        """Those of the `Mark` from which the next pass goes on."""
 
     @property
     def sampler(self) -> "BalancedBatches":
@@ -49,13 +51,40 @@ class BalancedBatches:
         return self._count
 
     def __iter__(self) -> Iterator[list[int]]:
+        deals, self.deals = self.deals, ()
+        return self._batches(deals)
+
+    def batch_after(self, workers: int, size: int, batches: int, accumulation: int) -> int:
+        """Where a pass goes on, after so many batches at that other size."""
+        if batches >= (count := len(self._turns(workers, size))):
+            return self._count + 1
+        return batches * self._count // count // accumulation * accumulation
+
+    def _batches(self, deals: Sequence[Sequence[int]]) -> Iterator[list[int]]:
         workers = self._deal.workers
-        for turn in self._turns():
+        sizes = [*(each[:2] for each in deals), (workers, self.batch_size)]
+        turns = self._turns(*sizes[0])
+        for (*_, counted, first), size in zip(deals, sizes[1:], strict=True):
+            turns = self._with_the_rest(self._turns(*size), first, turns[counted:])
+        for turn in turns:
             padded = np.resize(turn, max(len(turn), workers))
             yield partition.balance(padded, self._lengths, workers)[self._rank].tolist()
 
-    def _turns(self) -> list[partition.Indices]:
-        deal = replace(self._deal, seed=self.initial_seed)
+    def _with_the_rest(
+        self, turns: list[partition.Indices], first: int, rest: list[partition.Indices]
+    ) -> list[partition.Indices]:
+        """From `first` on, they have the samples of `rest`, again those of like length together."""
+        if not rest or (count := len(turns) - first) < 1:
+            return turns
+        samples = np.concatenate(rest)
+        samples = np.resize(samples, max(len(samples), count))
+        rows = np.array_split(samples[np.argsort(-self._lengths[samples], kind="stable")], count)
+        dice = np.random.default_rng((self.initial_seed, self._deal.epoch))
+        order = dice.permutation(count) if self._deal.shuffle else range(count)
+        return turns[:first] + [rows[at] for at in order]
+
+    def _turns(self, workers: int, size: int) -> list[partition.Indices]:
+        deal = replace(self._deal, seed=self.initial_seed, workers=workers, batch_size=size)
         return partition.into_steps(deal, partition.order_of(deal), self._lengths)
 
 

@@ -5,7 +5,7 @@ pass had given at its last step. A script that does not fit that rule is refused
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from ringsum.integrations.batches import OldPlace, old_place
 from ringsum.integrations.generators import held_generators
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes
+from ringsum.integrations.unclaimed import COLUMNS, Unclaimed
 from ringsum.torch.data.old_states import is_unclear
 from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.errors import Unsupported
@@ -92,6 +93,8 @@ class Epochs:
     flush_epochs = is_in_epochs = False
     trained: Sequence[Any]
     passes: Passes
+    unclaimed: Unclaimed | None = None
+    """If it was prepared after the last load, until it has looked for its place there."""
     _loaded: Place | None = None
     _start: Place | None = None
     """Where the epoch under way began, in this launch."""
@@ -109,6 +112,7 @@ class Epochs:
 
         Each further loop over one loader needs its own `stage`. A resume leaves out finished ones.
         """
+        self._claim(stage)
         if not self._enter(stage, int(total)):
             return
         self._begin(start := self._known() or Place())
@@ -128,6 +132,7 @@ class Epochs:
     @property
     def epoch(self: Any) -> int:
         """A script that reads it before training, as in `range(loader.epoch, n)`, goes on there."""
+        self._claim(None)
         self._counts_itself |= not (self.is_in_epochs or self._has_trained)
         if self._has_trained and self._start is None:
             return int(self.iteration)
@@ -193,7 +198,18 @@ class Epochs:
     def load_place(self, place: Place) -> None:
         """As under DDP, going back to an earlier state does not send a running loop back."""
         if not self.is_in_epochs:
-            self._loaded = place
+            self._loaded, self.unclaimed = place, None
+
+    @property
+    def dataset_size(self) -> int | None:
+        dataset = self.passes.loader.dataset
+        return len(dataset) if self.passes.is_indexed and isinstance(dataset, Sized) else None
+
+    def _claim(self, stage: str | None) -> None:
+        unclaimed, self.unclaimed = self.unclaimed, None
+        if unclaimed and not self._loaded and (saved := unclaimed.claim(self.dataset_size, stage)):
+            self.load_place(_place(self, 0, saved, None))
+            self._reads_ahead = saved.get("reads_ahead", [None])[0]
 
     def __iter__(self: Any) -> Iterator[Any]:
         begin, sums, self._is_read = super().__iter__, self._sums, True  # type: ignore[misc]
@@ -314,11 +330,14 @@ class _Dispatcher(Epochs, DataLoaderDispatcher):
 _UNKNOWN = Place()
 
 
-def extended(prepared: Any, trained: Sequence[Any], others: OtherOrders) -> Epochs:
+def extended(
+    prepared: Any, trained: Sequence[Any], others: OtherOrders, unclaimed: Unclaimed
+) -> Epochs:
     """It shares all its attributes with `prepared`, which Accelerate saves and loads."""
     loader = object.__new__(_Dispatcher if isinstance(prepared, DataLoaderDispatcher) else _Shard)
     loader.__dict__ = vars(prepared)
     loader.trained, loader.passes = trained, passes_of(prepared, others)
+    loader.unclaimed = unclaimed
     return loader
 
 
@@ -356,11 +375,12 @@ def check_save(loaders: Sequence[Epochs], held: int | None) -> list[Passes]:
 
 
 def state_dict(
-    loaders: Sequence[Epochs], unapplied: int | None, is_mid_step: bool
+    loaders: Sequence[Epochs], unclaimed: Unclaimed, unapplied: int | None, is_mid_step: bool
 ) -> dict[str, Any]:
-    """All call it."""
+    """All call it. A place that no loader has claimed yet is saved again."""
     places = [loader.place(unapplied, is_mid_step) for loader in loaders]
-    return {
+    columns: dict[str, list[Any]] = {
+        "dataset_sizes": [each.dataset_size for each in loaders],
         "places": [
             x
             and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
@@ -372,6 +392,7 @@ def state_dict(
         "loops": [[*x.loops] if x else [] for x in places],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
+    return {key: columns[key] + [row.get(key) for row in unclaimed.rows] for key in COLUMNS}
 
 
 def load(
@@ -394,15 +415,14 @@ def load(
     return any(places)
 
 
-def _place(loader: Epochs, index: int, saved: Mapping[str, Any], folder: Path) -> Place:
+def _place(loader: Epochs, index: int, saved: Mapping[str, Any], folder: Path | None) -> Place:
     kept = saved["places"][index]
     place = Place(kept["epoch"], Mark(kept["batches"] // _workers()), kept["order"])
     place.stages, place.total = kept.get("stages", ()), kept.get("total", 0)
     place.loops = saved["loops"][index] if "loops" in saved else ()
     # An earlier release wrote such a note once a `break` had proved to end the checkpoint's epoch.
-    if (note := folder / f"ringsum.ended-{index}").exists() and note.read_text() == saved.get(
-        "token"
-    ):
+    note = folder and folder / f"ringsum.ended-{index}"
+    if note and note.exists() and note.read_text() == saved.get("token"):
         place.epoch, place.mark = (
             place.epoch + 1,
             Mark(between=marks.own(saved["marks"][index]).now),

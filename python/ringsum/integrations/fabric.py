@@ -41,6 +41,8 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         super().__init__(**settings)
         self._broadcasts_buffers = settings.get("broadcast_buffers", True)
         self._backward_sync_control = _NoSync()
+        self._unclaimed: dict[str, Any] = {}
+        """Our part of a checkpoint whose optimizers the script may yet load by itself."""
 
     def setup_module_and_optimizers(
         self, module: nn.Module, optimizers: list[Optimizer], *scheduler: Any
@@ -49,6 +51,11 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         kind = replicas.DataParallel if "replica" in self.ringsum.settings else DataParallel
         self.model = kind(module, optimizers, **found | self.ringsum.next_settings())
         self.ringsum.states.append(self.model)
+        key = self.ringsum.key_of(self.model)
+        for each in optimizers:
+            each.register_load_state_dict_post_hook(lambda _: self._claim(key))
+        if self.model.progress.source == "optimizer":
+            self._claim(key)
         # The model that Fabric returns looks names up in the script's module, past our wrapper.
         names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
         names["is_leader"] = self.model.is_leader
@@ -77,11 +84,18 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         self.save_whole(lambda draft: usual(draft, state | ours, *args, **kwargs), path)
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
+        self._unclaimed = {}
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
         ours = remainder.pop(KEY, {})
-        if _is_resumable(state):
+        if isinstance(state, dict) and any(isinstance(x, Optimizer) for x in state.values()):
             self.ringsum.load_state_dict(ours)
+        else:
+            self._unclaimed = ours
         return remainder
+
+    def _claim(self, key: str) -> None:
+        if key in self._unclaimed:
+            self.ringsum.load_state_dict({key: self._unclaimed.pop(key)})
 
     @property
     def _scaler(self) -> Any:
@@ -115,7 +129,10 @@ class _Lent:
 
 def _is_resumable(state: Any) -> bool:
     """Weights alone, such as the best ones for a test, are no place to go on from."""
-    return isinstance(state, dict) and any(isinstance(each, Optimizer) for each in state.values())
+    if isinstance(state, dict):
+        return "param_groups" in state or any(map(_is_resumable, state.values()))
+    is_list = isinstance(state, list | tuple)
+    return any(map(_is_resumable, state)) if is_list else isinstance(state, Optimizer)
 
 
 def _bare(module: nn.Module) -> nn.Module:

@@ -4,6 +4,7 @@ import logging
 import os
 import weakref
 from collections.abc import Callable, Mapping
+from contextlib import ExitStack
 from typing import Any
 
 import torch.distributed as dist
@@ -99,17 +100,32 @@ class Hooks:
             each.ring.close()
 
     def state_dict(self) -> dict[str, Any]:
-        """The same on every worker."""
-        return {key: _state_of(each) for key, each in self._by_key().items()}
+        """The same on every worker.
+
+        It is in mid-step only if no optimizer has been called since the last sum of any model.
+        Otherwise a gradient that is left, as in a GAN's critic, is one that nothing will apply.
+        """
+        watchers = [each.ringsum_state.discards for each in self.states]
+        last_sum = max((each.last_sum for each in watchers), default=0)
+        with ExitStack() as stack:
+            for each in watchers if any(x.last_update > last_sum for x in watchers) else ():
+                stack.enter_context(each.as_if_cleared())
+            return {key: _state_of(each) for key, each in self._by_key().items()}
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         """A checkpoint of plain DDP has nothing of ours, and resumes all the same."""
-        theirs, ours = {key for key in saved if key.startswith("model")}, self._by_key()
-        if theirs == ours.keys() and all("codec" in saved[key] for key in theirs):
-            for key, each in ours.items():
-                each.ringsum_state.load_state_dict(saved[key])
-        elif ours and not all(saved[key]["exact"] for key in theirs):
-            logger.warning("the checkpoint followed no flush, so its residuals are written off")
+        ours = self._by_key()
+        for key in (key for key in saved if key.startswith("model") and ours):
+            if (model := ours.get(key)) is None:
+                logger.warning(
+                    "the checkpoint's %s has not been set up, so its residuals are written off", key
+                )
+            elif "codec" in saved[key]:
+                model.ringsum_state.load_state_dict(saved[key])
+            elif not saved[key]["exact"]:
+                logger.warning("the checkpoint followed no flush, so its residuals are written off")
+                if isinstance(model, DataParallel) and "step" in saved[key]:
+                    model.progress.tell(saved[key]["step"])
 
     def _hook(self, module: nn.Module, step: Callable[[], int] | None) -> Any:
         summed = frozenset(each for each in module.parameters() if each.requires_grad)
@@ -132,12 +148,17 @@ class Hooks:
 
         return hook
 
+    def key_of(self, model: HookState | DataParallel) -> str:
+        """In `state_dict`."""
+        return f"model{self.states.index(model) or ''}"
+
     def _by_key(self) -> dict[str, HookState | DataParallel]:
-        return {f"model{index or ''}": each for index, each in enumerate(self.states)}
+        return {self.key_of(each): each for each in self.states}
 
 
 def _state_of(model: HookState | DataParallel) -> dict[str, Any]:
     try:
         return model.ringsum_state.state_dict()
     except Unsupported:  # It is saved before an update, whose gradient DDP would lose too.
-        return {"exact": False, "is_mid_step": True}
+        step = {"step": model.progress.steps_applied} if isinstance(model, DataParallel) else {}
+        return {"exact": False, "is_mid_step": True, **step}

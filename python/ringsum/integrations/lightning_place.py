@@ -6,6 +6,7 @@ schedulers' steps are left to Lightning.
 
 from collections import deque
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 from ringsum.integrations import marks
@@ -248,11 +249,10 @@ class Place:
         )
         if (workers, old_sizes) == (trainer.world_size, sizes):
             return
-        if len(followed) == 1 and followed[0].passes.is_plain and self._is_shared_out(followed[0]):
+        if len(followed) == 1 and self._is_shared_out(followed[0]):
             accumulation = trainer.accumulate_grad_batches
-            batches = (
-                followed[0].passes.take_up(saved["marks"][0], old_sizes[0], accumulation).batches
-            )
+            mark = followed[0].passes.take_up(saved["marks"][0], old_sizes[0], accumulation)
+            self._loaded[0], batches = replace(self._loaded[0], deals=mark.deals), mark.batches
             progress = vars(self._loop.epoch_loop.batch_progress.current)
             progress.update({name: x + batches - self._batches for name, x in progress.items()})
             self._batches = batches
@@ -263,7 +263,8 @@ class Place:
     def _is_shared_out(self, data: Followed) -> bool:
         """Whether the workers divide one order, and an epoch is no fixed count of batches."""
         is_limited = isinstance(self._trainer.limit_train_batches, int)
-        return hasattr(data.loader.sampler, "num_replicas") and not is_limited
+        is_plain = data.passes.is_plain and hasattr(data.loader.sampler, "num_replicas")
+        return (is_plain or data.passes.balanced is not None) and not is_limited
 
     def _begin_epoch(self) -> None:
         epoch = self._loop.epoch_progress.current.processed

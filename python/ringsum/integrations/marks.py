@@ -33,6 +33,9 @@ class Mark:
     """Of the first batch, and of all that have counted."""
     seed: int | None = None
     """By which a release from before lockstep drew the order."""
+    deals: Sequence[Sequence[int]] = ()
+    """Under `lengths=`, each time that the epoch went on at another size: the workers, the batch
+    size and the batches that had counted before, and the batch at which it went on."""
     early: State = field(default_factory=dict)
     told: int | None = None
     """Only in an earlier release's: the generators as Accelerate began a stateful loader's first

@@ -19,6 +19,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 from ringsum.integrations import marks
+from ringsum.integrations.batches import BalancedBatches
 from ringsum.integrations.generators import (
     Generators,
     State,
@@ -77,6 +78,10 @@ class Passes:
         kinds = {type(each).__name__ for each in samplers}
         return self.has_stock_order and kinds <= _PLAIN and not is_split
 
+    @property
+    def balanced(self) -> BalancedBatches | None:
+        return next((each for each in self._samplers() if type(each) is BalancedBatches), None)
+
     def check_order(self) -> None:
         """Refuses, before any fault, a sampler whose order a resume could not draw again.
 
@@ -107,6 +112,10 @@ class Passes:
         old_size, size = (old_size, size) if old_size and size else (1, 1)
         if not mark.batches or (len(saved), old_size) == (workers, size):
             return mark
+        if self.balanced is not None:
+            before = len(saved), old_size, mark.batches
+            first = self.balanced.batch_after(*before, accumulation)
+            return replace(mark.moved_to(first), deals=[*mark.deals, [*before, first]])
         samples, step = mark.batches * old_size * len(saved), accumulation * size * workers
         if not self.is_plain:
             refuse_another_size(self.others, len(saved))
@@ -176,15 +185,16 @@ class Pass:
         )
         is_known = 0 < counted <= len(self._digests)  # Not where rank 0 reads for all.
         digests = [self._digests[0], self._digests[counted - 1]] if is_known else []
-        return Mark(
-            batches, None, opening, first, now, self._draws, digests, early=self.start.early
-        )
+        kept: dict[str, Any] = {"deals": self.start.deals, "early": self.start.early}
+        return Mark(batches, None, opening, first, now, self._draws, digests, **kept)
 
     def draw(self, begin: Callable[[], Iterator[Any]]) -> Iterator[Any]:
         """From a sampler, or else from the loader itself."""
         self.passes.generators.restore(self.start.opening)
         if self.start.seed is not None:
             self.passes.generators.seed(self.start.seed)
+        if (balanced := self.passes.balanced) is not None:
+            balanced.deals = self.start.deals
         with self.passes.generators.drawing(self.opening):
             items = begin()
         if self.start.seed is not None or (self.start.opening and not self.start.first):

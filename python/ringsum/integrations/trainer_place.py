@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
+import torch.distributed as dist
 import transformers
 from transformers.trainer_utils import has_length
 
@@ -63,6 +64,8 @@ class Place(transformers.TrainerCallback):
         self._data, self._epoch_steps = _Followed([], others, tell_epoch), 0
         self._training: Pass | None = None
         self._loaded: tuple[int, Mark] | None = None
+        self._shift = 0
+        """How many more steps the job would have made by now, had it always had this size."""
 
     @contextmanager
     def following(self) -> Iterator[None]:
@@ -85,9 +88,26 @@ class Place(transformers.TrainerCallback):
         """Trainer has made its loader, and takes every epoch to have so many steps."""
         args = self._trainer.args
         self._data, self._training, self._epoch_steps = loader._followed, None, epoch_steps
+        self._loaded = None
         by_evaluations = args.save_strategy == "best" and args.eval_strategy == "steps"
         if (args.save_strategy == "steps" or by_evaluations) and not args.ignore_data_skip:
             self._data.passes.check_order()
+
+    def limits(self, epochs: int, steps: int, state: Mapping[str, Any]) -> tuple[int, int]:
+        """Trainer's, for a resume from that state. The one that the script has given holds.
+
+        Trainer works out the other as if the job had always had its present size.
+        """
+        args, saved = self._trainer.args, self.saved
+        if "marks" not in saved or args.ignore_data_skip or not has_length(self._data.loader):
+            return epochs, steps
+        size = dist.get_world_size(), self._data.passes.batch_size
+        self._shift = saved.get("shift", 0)
+        if (len(saved["marks"][0]), saved.get("batch_size") or size[1]) != size:
+            self._shift = self._step_of(*self._marked(state["epoch"] or 0)) - state["global_step"]
+        if args.max_steps > 0:
+            return math.ceil((steps + self._shift) / self._epoch_steps), steps
+        return epochs, steps - self._shift
 
     def load(self) -> None:
         """Trainer has loaded its state, and next works out its epoch and batch from its step."""
@@ -100,11 +120,9 @@ class Place(transformers.TrainerCallback):
             self._loaded = epoch, Mark(round((epochs - epoch) * self._nominal_batches(state)))
             self._data.untold = epoch
         elif not args.ignore_data_skip:
-            size = saved.get("batch_size")
-            mark = self._data.passes.take_up(saved["marks"][0], size, accumulation)
-            self._loaded = epoch if mark.between is None else math.ceil(epochs), mark
+            place = self._marked(epochs)
             if has_length(self._data.loader):
-                self._lead_to(self._loaded[0] * self._epoch_steps + mark.batches // accumulation)
+                self._lead_to(self._step_of(*place))
 
     def resume(self, loader: Any, batches: int) -> bool:
         """Trainer would leave out so many. Returns False if that is not its training loader."""
@@ -125,7 +143,8 @@ class Place(transformers.TrainerCallback):
             mark = passes.mark_between()
         else:
             mark = training.mark(training.given)
-        return {"marks": marks.gathered([mark]), "batch_size": passes.batch_size}
+        sizes = {"batch_size": passes.batch_size, "shift": self._shift}
+        return {"marks": marks.gathered([mark]), **sizes}
 
     def can_resume(self) -> bool:
         """Whether a resume from here would get the batches that are due. It ends the pass."""
@@ -149,6 +168,20 @@ class Place(transformers.TrainerCallback):
     def on_epoch_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         if not (control.should_training_stop and has_length(self._data.loader)):
             self._training = self._data.latest = None
+
+    def _marked(self, epochs: float) -> tuple[int, Mark]:
+        """The checkpoint's epoch, and this worker's place in it."""
+        if self._loaded is None:
+            size, args = self.saved.get("batch_size"), self._trainer.args
+            accumulation = args.gradient_accumulation_steps
+            mark = self._data.passes.take_up(self.saved["marks"][0], size, accumulation)
+            self._loaded = max(0, math.ceil(epochs) - (mark.between is None)), mark
+        return self._loaded
+
+    def _step_of(self, epoch: int, mark: Mark) -> int:
+        """In a job that had always had this size."""
+        accumulation = int(self._trainer.args.gradient_accumulation_steps)
+        return epoch * self._epoch_steps + mark.batches // accumulation
 
     def _is_last(self) -> bool:
         return bool(has_length(self._data.loader) and (self._trainer.state.epoch or 0) % 1 == 0)

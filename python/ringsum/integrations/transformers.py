@@ -1,5 +1,6 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
+import json
 import logging
 import os
 import re
@@ -128,6 +129,10 @@ class Trainer(transformers.Trainer):
         values = super().set_initial_training_values(args, dataloader, *rest, **more)
         if self._place:
             self._place.begin(dataloader, epoch_steps=values[1])
+        if self._place and self._generators_folder and "marks" in self._place.saved:
+            state = Path(self._generators_folder, "trainer_state.json")
+            epochs, steps = self._place.limits(values[0], values[-1], json.loads(state.read_text()))
+            return epochs, *values[1:-1], steps
         return values
 
     def get_resumed_dataloader(self, dataloader: Any, num_batches: int) -> Any:

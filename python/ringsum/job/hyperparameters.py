@@ -236,7 +236,7 @@ def _arguments_of(scheduler: Any, path: str = "") -> dict[str, float]:
 
     Its `state_dict` lacks them.
     """
-    found = {}
+    found: dict[str, float] = {}
     for at, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
         if isinstance(function, partial):
             given = (*enumerate(function.args), *function.keywords.items())

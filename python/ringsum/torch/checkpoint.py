@@ -12,6 +12,7 @@ from typing import Any
 from urllib.parse import quote
 
 import torch
+import torch.distributed as dist
 from torch import Tensor, nn
 
 from ringsum.core.errors import Error
@@ -51,7 +52,7 @@ class RingsumState:
         discards: Discards,
         lineage: Lineage,
     ) -> None:
-        self._ring, self._progress, self._discards = ring, progress, discards
+        self._ring, self._progress, self.discards = ring, progress, discards
         self._is_mid_step, self._digest = is_mid_step, weights_digest
         self._owner: int | None = None
         """The digest of the weights that the residuals go with, if those may have been replaced."""
@@ -78,8 +79,8 @@ class RingsumState:
         state = self._ring.state_dict()
         # As text, since not every `torch.load` accepts bytes. The discards and the owed sum have
         # no key of their own: `torch.distributed.checkpoint` loads just the keys that it is shown.
-        words = base64.b64encode(state["codec"]).decode(), *map(str, self._discards.recent())
-        text, dropped = " ".join(words), self._discards.pending()
+        words = base64.b64encode(state["codec"]).decode(), *map(str, self.discards.recent())
+        text, dropped = " ".join(words), self.discards.pending()
         owed = {
             k: torch.from_numpy(v) for k, v in state.get("owed", {}).items() if k not in dropped
         }
@@ -100,11 +101,18 @@ class RingsumState:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
             fits = (self._fitted(codec, length) for length in self._ring._checkpoint_lens())
-            if (fitted := next(filter(None, fits), None)) is None:
-                raise
-            self._ring.load_state_dict({**state, "codec": fitted})
+            fitted = next(filter(None, fits), None)
+            self._ring.load_state_dict(
+                {**state, "codec": fitted or self._ring.state_dict()["codec"]}
+            )
+            if not fitted:
+                logger.warning(
+                    "%s: the codec's statistics start afresh, since the checkpoint's are of other "
+                    "tensors, as after freezing or unfreezing a layer",
+                    self._ring.name,
+                )
         self._ring.set_model_step(state["step"])
-        self._discards.resume([*map(int, discards)])
+        self.discards.resume([*map(int, discards)])
         self._owner, self._awaits_state = state["weights"], False
         self._awaits_weights = self._has_other_weights()
         if self._progress:
@@ -114,7 +122,8 @@ class RingsumState:
         """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""
         path = Path(local_path(folder), _FILES.format(quote(self._ring.name, safe="")))
         path.parent.mkdir(parents=True, exist_ok=True)
-        state, draft = self.state_dict(), path.with_suffix(".draft")
+        process = dist.get_rank() if dist.is_initialized() else 0  # A replica's share one name.
+        state, draft = self.state_dict(), path.with_suffix(f".{process}.draft")
         with draft.open("wb") as file:
             torch.save(state, file)
         put_in_place(draft, path)

@@ -6,7 +6,9 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from itertools import count
 
 import torch
 from torch import Tensor
@@ -21,6 +23,8 @@ from ringsum.torch.weak import WeakHook
 logger = logging.getLogger("ringsum")
 
 _RECENT_STEPS = 32
+_events = count(1)
+"""Numbers the sums and the updates of all this process's models."""
 
 
 class Discards:
@@ -44,6 +48,7 @@ class Discards:
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
         self._resumes_plain = self._has_warned = False
+        self.last_sum = self.last_update = 0
 
     def watch(self, optimizer: Optimizer) -> None:
         """Also after its update, since its closure may have made the step."""
@@ -62,7 +67,7 @@ class Discards:
         if step is None:
             self._write_off(self._carried)
         self._step, self._filled, self._called, self._applied = step, [*averages], set(), set()
-        self._carried = set()
+        self._carried, self.last_sum = set(), next(_events)
         if self._compressed and not holds_any(averages.values()):
             self._filled = []
 
@@ -74,6 +79,18 @@ class Discards:
     def is_update_due(self) -> bool:
         """Whether `.grad` holds a step that the weights do not have yet."""
         return not self._called and has_gradient(self._filled)
+
+    @contextmanager
+    def as_if_cleared(self) -> Iterator[None]:
+        """For a checkpoint, since a resume will not find in `.grad` what no optimizer has used."""
+        gradients = {p: p.grad for p in self._filled} if self.is_update_due() else {}
+        try:
+            for parameter in gradients:
+                parameter.grad = None
+            yield
+        finally:
+            for parameter, gradient in gradients.items():
+                parameter.grad = gradient
 
     def discard(self) -> None:
         """Throws away the whole of the last step."""
@@ -179,6 +196,7 @@ class Discards:
         """An optimizer may be called on cleared gradients, or be told by a scaler to skip them."""
         if any(parameter.grad is not None for parameter in parameters_of(optimizer)):
             self._called.add(optimizer)
+            self.last_update = next(_events)
         if optimizer in self._applied or not self._compressed:
             return
         if has_gradient(parameters_of(optimizer)) and not getattr(optimizer, "found_inf", False):

@@ -315,8 +315,8 @@ class Loader:
                 prefetcher.open(source.turns(), fills=is_flat)
                 tally.check_loop = self._check_flat_loop if is_flat else lambda: None
             epoch, loads, steps = source.epoch, self._loads, tally.steps
-            if self.flush_epochs and source.steps_left == 2:
-                self._model.flush_at(self._model.step + 2)
+            if self.flush_epochs and source.steps_left == 1:
+                self._model.flush_at(self._model.step + 1)
             for item in self._one_by_one() if is_flat else [self._as_a_list()]:
                 yield item
                 if (source.epoch, self._loads, tally.steps) != (epoch, loads, steps):

@@ -1,6 +1,8 @@
 """A save is confirmed only if ringsum wrote it or it was read back. Any other costs no good one."""
 
 import json
+import os
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -105,6 +107,63 @@ def test_a_removal_after_an_unconfirmed_save_keeps_the_older_one_too(tmp_path):
         (writer := Writer("w0")).save(file_of(name), tmp_path / name)
     writer.remove([tmp_path / "1"])
     assert contents(tmp_path) == {"2": "2"} and previous(tmp_path) == {"1": "1"}
+
+
+def saved_by(writer, path, remove):
+    writer.save(file_of(path.name), path)
+    writer.remove(remove, spare_last_save=True)
+
+
+def stored(folder):
+    return sorted(each.read_text() for each in folder.rglob("*") if each.is_file())
+
+
+def test_a_removal_frees_its_room_though_each_save_has_a_folder(tmp_path):
+    writer = Writer("w0")
+    for step in range(1, 6):
+        saved_by(
+            writer, tmp_path / f"step-{step}/w{step}", [tmp_path / f"step-{step - 1}/w{step - 1}"]
+        )
+    assert stored(tmp_path) == ["w4", "w5"]
+
+
+def test_removing_all_that_a_listing_shows_hides_nothing_twice(tmp_path):
+    writer = Writer("w0")
+    for step in range(10, 40):
+        saved_by(writer, tmp_path / f"s{step}", sorted(tmp_path.iterdir())[:-1])
+    assert stored(tmp_path) == ["s37", "s38", "s39"]
+
+
+def test_a_removal_of_many_saves_keeps_only_the_newest(tmp_path):
+    writer = Writer("w0")
+    for step in range(1, 12):
+        saved_by(writer, tmp_path / f"s{step}", [])
+    writer.remove([tmp_path / f"s{step}" for step in range(1, 11)])
+    assert stored(tmp_path) == ["s10", "s11"]
+
+
+def test_a_checkpoint_of_two_files_keeps_both_of_the_one_before(tmp_path):
+    writer = Writer("w0")
+    for step in 1, 2, 3:
+        for kind in "weights", "moments":
+            saved_by(writer, tmp_path / f"{kind}{step}", [tmp_path / f"{kind}{step - 1}"])
+    assert stored(tmp_path) == ["moments2", "moments3", "weights2", "weights3"]
+
+
+def test_names_of_no_series_keep_one_previous_file_each(tmp_path):
+    writer = Writer("w0")
+    for old, new in pairwise("abcdef"):
+        saved_by(writer, tmp_path / new, [tmp_path / old])
+    assert stored(tmp_path) == ["e", "f"]
+
+
+def test_no_hidden_file_has_changed_later_than_the_save(tmp_path):
+    writer = Writer("w0")
+    for step in 1, 2:
+        saved_by(writer, tmp_path / f"s{step}", [tmp_path / f"s{step - 1}"])
+    assert os.path.getctime(tmp_path / "s2") > os.path.getctime(
+        tmp_path / ".ringsum-previous-0-s1.0"
+    )
 
 
 @pytest.mark.parametrize("by", ["check", "ringsum"])

@@ -111,7 +111,7 @@ class Collectives:
             write: Makes a file or a folder at the path that it is given, with no collective. If it
                 returns a Future, or a list of them, that is waited for. A thread is refused.
             check: Reads the draft back, and raises or returns False if it is not whole. Without
-                it, what this save replaces or removes stays, hidden, until the next save.
+                it, what this save replaces or removes stays, hidden, until the next like it.
             remove: What this save makes needless. It goes once the save is in place.
             merge: `write` gets an empty folder, whose entries replace their namesakes in `path`.
             is_result: If this save fails, so does `finish`.

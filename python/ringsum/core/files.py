@@ -7,6 +7,7 @@ import re
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +15,8 @@ from pathlib import Path
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _ROOM_BYTES = 128 << 10
 """A save must leave this much free. It is more than a file's buffer holds."""
+_TICK_SECONDS = 0.01
+"""Of the clock by which Linux dates files."""
 _URL = re.compile(r"(^|/|::)\s*[a-z][a-z0-9+.-]+:/|://", re.I)
 """`Path` turns "s3://bucket" into "s3:/bucket", and `resolve` puts a folder in front of that.
 fsspec chains schemes with "::"."""
@@ -116,6 +119,16 @@ def check_room(folder: Path) -> None:
         probe.write_bytes(secrets.token_bytes(_ROOM_BYTES))
     finally:
         probe.unlink(missing_ok=True)
+
+
+def change_last(path: Path) -> None:
+    """Gives it a later `ctime` than all that has changed so far, as far as the disk allows.
+
+    A script may resume from the entry with the latest one.
+    """
+    time.sleep(_TICK_SECONDS)
+    with suppress(OSError):
+        os.chmod(path, path.stat().st_mode)
 
 
 def lacks_room(folder: Path, size: int) -> bool:

@@ -17,6 +17,7 @@ from ringsum.core.awaiting import Check, fill, is_confirmable, read_back
 from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error, SaveFailed, SettingError, WorkerLost
 from ringsum.core.lineage import Lineage, is_outgrown
+from ringsum.core.previous import Removed, newest_of_each_series, previous_of
 
 logger = logging.getLogger("ringsum")
 
@@ -24,8 +25,6 @@ PathLike = str | os.PathLike[str]
 
 _AMENDED_KEPT = _OUTGROWN_KEPT = 3
 _POLL_SECONDS = 0.25
-# Frameworks find files by their start, their suffix or their first number, so all three differ.
-_START, _END = ".ringsum-previous-0-", ".0"
 
 
 @dataclass(frozen=True)
@@ -73,6 +72,7 @@ class Writer:
         """Of the last save."""
         self._put_off: dict[Path, files.Stamp] = {}
         """What was to be removed while the store was silent."""
+        self._removed = Removed()
 
     def lead(self, announce: Callable[[Path | None], bool]) -> None:
         """Makes this the run's own writer, which fences the last run's."""
@@ -124,19 +124,29 @@ class Writer:
         chosen = [name for name in local_paths(paths) if not _overlaps(Path(name), spared)]
         named = [_entry(Path(name)) for name in chosen]
         others = (each for each in named if not _overlaps(each, self._last_save))
-        to_keep = set() if self._is_confirmed else {*others}
-        if spared:
-            named = of_removed_files(_entry(each).parent for each in (*spared, *named)) + named
+        to_keep = set() if self._is_confirmed else newest_of_each_series(others)
+        last = [*map(_entry, self._last_save)]
+        named = self._removed.needless(last[0] if spared else None, named) + named
         due = [*filter(os.path.lexists, dict.fromkeys([*named, *self._put_off]))]
         # A run that has replaced this one unseen may be resuming from those.
         if is_unsure := bool(due) and self._is_replaced() is None:
             logger.warning("%s: the store does not answer, so %s stays for now", self.name, due[0])
+        failures = []
         for path in filter(os.path.lexists, due):
-            with self._attempt(f"removal of {path}", draft := Draft(path)):
-                if path in named:
-                    self._put_off[path] = files.stamp(path)
-                if not is_unsure and self._put_off.pop(path) == files.stamp(path):
-                    self._remove(draft, keeps_previous=path in to_keep)
+            try:
+                with self._attempt(f"removal of {path}", draft := Draft(path)):
+                    if path in named:
+                        self._put_off[path] = files.stamp(path)
+                    if not is_unsure and self._put_off.pop(path) == files.stamp(path):
+                        self._remove(draft, keeps_previous=path in to_keep)
+            except SaveFailed as failure:
+                failures.append(failure)
+        for path in to_keep:
+            self._removed.note(path, last[0])
+        for each in () if self._is_confirmed else last:
+            files.change_last(each)
+        if failures:
+            raise failures[0]
         return tuple(name for name in chosen if not os.path.lexists(name))
 
     def _remove(self, draft: Draft, *, keeps_previous: bool) -> None:
@@ -278,21 +288,6 @@ def _most_kept() -> int | None:
     if text and not (text.isdecimal() and int(text)):
         raise SettingError(f"RINGSUM_KEEP_REPLACED must be a number from 1 up, and is {text!r}")
     return int(text) if text else None
-
-
-def previous_of(path: Path) -> Path:
-    """Where a save that nobody has read back keeps the file that it replaces or removes.
-
-    A script's function can drop a write's error, so the file before stays until the next save.
-    """
-    return path.with_name(f"{_START}{path.name}{_END}")
-
-
-def of_removed_files(folders: Iterable[Path]) -> list[Path]:
-    """The previous files in these folders whose own names are gone."""
-    found = (each for folder in {*folders} for each in folder.glob(f"{_START}*{_END}"))
-    own = slice(len(_START), -len(_END))
-    return [it for it in found if not os.path.lexists(it.with_name(it.name[own]))]
 
 
 def kept_stem(path: Path) -> str:

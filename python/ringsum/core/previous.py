@@ -1,0 +1,62 @@
+"""What a save has replaced or removed. It stays, hidden, if nobody has read that save back.
+
+A script's function can drop a write's error, so the file before it may be the last good one.
+"""
+
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+# Frameworks find files by their start, their suffix or their first number, so all three differ.
+_START, _END = ".ringsum-previous-0-", ".0"
+
+
+def previous_of(path: Path) -> Path:
+    return path.with_name(f"{_START}{path.name}{_END}")
+
+
+def is_previous(path: Path) -> bool:
+    return path.name.startswith(_START)
+
+
+def series_of(path: Path) -> str:
+    """The same for `weights-1` and `weights-2`, and another for `moments-2`."""
+    return re.sub(r"\d+", "0", str(path))
+
+
+def newest_of_each_series(paths: Iterable[Path]) -> set[Path]:
+    saves = (each for each in paths if os.path.lexists(each) and not is_previous(each))
+    by_age = sorted(saves, key=lambda each: (each.lstat().st_mtime_ns, len(str(each)), each))
+    return {*{series_of(each): each for each in by_age}.values()}
+
+
+class Removed:
+    """The previous files of removed names, each with the save that it stands behind.
+
+    One goes when that save's series has a later one, or that save has gone. So a checkpoint of
+    several files keeps all of its forerunner's until the next checkpoint begins.
+    """
+
+    def __init__(self) -> None:
+        self._behind: dict[Path, Path] = {}
+
+    def note(self, path: Path, save: Path) -> None:
+        self._behind[previous_of(path)] = save
+
+    def needless(self, save: Path | None, named: Iterable[Path]) -> list[Path]:
+        """Once `save` is in place, and the `named` are removed. An earlier run's all go then."""
+        named = {*named}
+        self._behind = {k: v for k, v in self._behind.items() if os.path.lexists(k)}
+        found = [
+            previous
+            for previous, later in self._behind.items()
+            if later in named
+            or not os.path.lexists(later)
+            or (save and series_of(later) == series_of(save))
+        ]
+        folders = {each.parent for each in (save, *named)} if save else ()
+        hidden = (each for folder in folders for each in folder.glob(f"{_START}*{_END}"))
+        own = slice(len(_START), -len(_END))
+        others = (each for each in hidden if each not in self._behind)
+        return found + [it for it in others if not os.path.lexists(it.with_name(it.name[own]))]

@@ -264,6 +264,27 @@ def summed_passes_are_sent_once_and_flushed(layout):
     assert not any(run(script))
 
 
+def the_hook_leaves_alone_a_gradient_that_a_later_pass_adds_nothing_to():
+    class Two(nn.ModuleList):
+        def forward(self, x, share):
+            return self[0](x).sum() + share * self[1](x).sum()
+
+    def script(_):
+        module = Two(nn.Linear(128, 128) for _ in range(2))
+        model = nn.parallel.DistributedDataParallel(
+            module, gradient_as_bucket_view=True, find_unused_parameters=True
+        )
+        state = ringsum.replicas.HookState(model, replica=replica())
+        model.register_comm_hook(state, ringsum.torch.ddp_hook)
+        model(torch.ones(128), 1.0).backward()
+        first = module[1].weight.grad.clone()
+        for _ in range(3):
+            model(torch.ones(128), 0.0).backward()
+        assert (module[1].weight.grad - first).norm() < first.norm() / 2
+
+    assert not any(run(script))
+
+
 def a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros():
     @dataclass
     class Output:

@@ -37,6 +37,7 @@ def run():
         ),
         "zero_starts_alike_with_tied_weights",
         "a_resumed_zero_goes_on_through_several_loops",
+        "the_hook_leaves_alone_a_gradient_that_a_later_pass_adds_nothing_to",
         "a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros",
         "a_failure_inside_the_first_copy_ends_all_and_is_named 2 read",
         "a_failure_inside_the_first_copy_ends_all_and_is_named 3 write",

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from math import isqrt
 from pathlib import Path
 from typing import NamedTuple
 
@@ -82,7 +83,7 @@ class Trial:
         self._runs += 1
         log, output = (self._scratch / f"run-{self._runs}.{kind}" for kind in ("jsonl", "txt"))
         orders = {"folder": self._folder.location, "log": str(log), "steps": self._limit}
-        orders["halfway"] = self._steps // 2 | 1  # Odd, so that few periods have just come round.
+        orders["halfway"] = _halfway(self._steps)
         environment = os.environ | {
             DRILL: json.dumps(orders),
             DRILL_AWAITS_A_JOB: "1",
@@ -114,6 +115,12 @@ class Trial:
             {name: digest_of(each) for name, each in parts.items() if not name.startswith("(")},
             {key: ", ".join(each) for key, each in values.items()},
         )
+
+
+def _halfway(steps: int) -> int:
+    """A prime, so that no shorter period, such as an undeclared counter's, has just come round."""
+    later = range(max(2, steps // 2), steps)
+    return next((at for at in later if all(at % each for each in range(2, isqrt(at) + 1))), 1)
 
 
 def _apart(one: str, other: str) -> tuple[str, str]:

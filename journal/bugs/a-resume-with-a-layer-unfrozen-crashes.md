@@ -1,0 +1,15 @@
+# A resume with a layer unfrozen crashed
+
+**Fixed.**
+
+**Found by.** A black-box check of the frameworks at 02a09384.
+
+**How it showed.** Lightning, `DataParallel` and the hook died with an error about the codec's bytes.
+
+**Cause.** The codec's statistics are for one list of tensors.
+
+**Fix.** They start afresh, aloud, as in a `Job`. The owed sum goes by name.
+
+**Cost.** None.
+
+**Test.** `test_a_fit_resumes_with_a_layer_unfrozen`

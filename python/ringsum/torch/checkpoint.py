@@ -29,7 +29,7 @@ from ringsum.torch.weak import WeakHook
 logger = logging.getLogger("ringsum")
 
 VALUES_SAMPLED = 64
-_FILES = "ringsum-{}.pt"
+_FILES, _MODEL = "ringsum-{}.pt", "model-"
 _TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
 """An earlier codec's state ends with so many for each tensor, in their order, and for all."""
 _TENSORS, _VALUES = 3, 16
@@ -61,6 +61,9 @@ class RingsumState:
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
         self._lineage, self._parameters = lineage, [*module.parameters()]
+        shapes = repr([[*each.shape] for each in self._parameters])
+        self._model = f"{_MODEL}{zlib.crc32(shapes.encode())}"
+        """Stands for the model, whichever of its layers are frozen."""
         weak = weakref.WeakMethod(self._digest_if_alone)
         lineage.weights = lambda: method() if (method := weak()) else None
         self.is_sharded = False
@@ -80,7 +83,7 @@ class RingsumState:
         # As text, since not every `torch.load` accepts bytes. The discards and the owed sum have
         # no key of their own: `torch.distributed.checkpoint` loads just the keys that it is shown.
         words = base64.b64encode(state["codec"]).decode(), *map(str, self.discards.recent())
-        text, dropped = " ".join(words), self.discards.pending()
+        text, dropped = " ".join([*words, self._model]), self.discards.pending()
         owed = {
             k: torch.from_numpy(v) for k, v in state.get("owed", {}).items() if k not in dropped
         }
@@ -101,18 +104,11 @@ class RingsumState:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
             fits = (self._fitted(codec, length) for length in self._ring._checkpoint_lens())
-            fitted = next(filter(None, fits), None)
-            self._ring.load_state_dict(
-                {**state, "codec": fitted or self._ring.state_dict()["codec"]}
-            )
-            if not fitted:
-                logger.warning(
-                    "%s: the codec's statistics start afresh, since the checkpoint's are of other "
-                    "tensors, as after freezing or unfreezing a layer",
-                    self._ring.name,
-                )
+            if (fitted := next(filter(None, fits), None)) is None:
+                fitted = self._afresh(is_of_this_model=self._model in discards)
+            self._ring.load_state_dict({**state, "codec": fitted})
         self._ring.set_model_step(state["step"])
-        self.discards.resume([*map(int, discards)])
+        self.discards.resume([int(each) for each in discards if not each.startswith(_MODEL)])
         self._owner, self._awaits_state = state["weights"], False
         self._awaits_weights = self._has_other_weights()
         if self._progress:
@@ -193,6 +189,22 @@ class RingsumState:
 
     def _has_other_weights(self) -> bool:
         return self._owner is not None and self._owner != self._digest()
+
+    def _afresh(self, *, is_of_this_model: bool) -> bytes:
+        """The codec's state to go on with, when the saved one is of other tensors."""
+        if not is_of_this_model:
+            raise Unsupported(
+                "this ringsum_state is of another model, so leave it out of the load. If ringsum "
+                "0.3.0 or earlier saved it for this model, resume once with the layers frozen as "
+                "they were then, and change them after a save"
+            )
+        logger.warning(
+            "%s: the codec's statistics start afresh, since the checkpoint's are of other "
+            "tensors, as after freezing or unfreezing a layer",
+            self._ring.name,
+        )
+        codec: bytes = self._ring.state_dict()["codec"]
+        return codec
 
     def _fitted(self, codec: bytes, ours: int) -> bytes | None:
         """For a state that the hook or the wrapper saved with an earlier codec.

@@ -26,13 +26,13 @@ class Table:
 
     def play(self, crew, present, takes=lambda name, most: most, seconds=lambda name: 0.0):
         """Returns the batches that the workers drew, once the ledger has derived the same."""
-        ledger, catalogue, when = self.ledger, self.catalogue, (self.step, self.turn)
+        ledger, catalogue = self.ledger, self.catalogue
 
         def is_last(batch):
             return batch.position + 1 == catalogue.unit(batch)
 
         taken = {name: takes(name, ledger.quota(name)) for name in present}
-        draws = {name: ledger.draw(name, *when, is_last, taken[name]) for name in present}
+        draws = {name: ledger.draw(name, self.turn, is_last, taken[name]) for name in present}
         draws = {name: each for name, each in draws.items() if each[0]}
         self.members = {name: due for name, (due, _) in draws.items()}
         ended = np.zeros((len(draws), max(taken.values(), default=0)), bool)
@@ -41,7 +41,7 @@ class Table:
         played = ledger.seats_of(draws), np.array([*map(taken.get, draws)], int)
         if not self.turn:
             ledger.quotas.time(ledger.hands, *played, np.array([*map(seconds, draws)], float))
-        counted = ledger.count(*played, ended, *when)
+        counted = ledger.count(*played, ended, self.turn)
         if not self.turn:
             ledger.quotas.hear(self.step, counted, ledger.flags_of(present))
         derived = sorted((ledger.seats[seat], BatchId(*batch)) for seat, *batch in counted.tolist())

@@ -260,10 +260,12 @@ impl<'a> Queues<'a> {
 
 /// How many of the `wanted` batches each of the seats that are `present` is to take: those in all
 /// their queues that should end first. One that was not planned for this step counts as later.
+/// The first batches of the `favoured` seats, which are in order, come before all others.
 pub fn earliest(
     queues: &Queues<'_>,
     seats: &[Seat],
     present: &[bool],
+    favoured: &[usize],
     wanted: usize,
     first_seat: usize,
 ) -> Vec<usize> {
@@ -272,8 +274,9 @@ pub fn earliest(
     let mut offer = |soonest: &mut Soonest, seat: usize, draw: usize| {
         if let Some(cost) = queues.cost(seat, draw) {
             ends[seat] += cost * seats[seat].slowness();
-            soonest
-                .push(seat, ends[seat] + if draw < seats[seat].planned { 0.0 } else { UNPLANNED });
+            let end = ends[seat] + if draw < seats[seat].planned { 0.0 } else { UNPLANNED };
+            let is_first = draw == 0 && favoured.binary_search(&seat).is_ok();
+            soonest.push(seat, if is_first { 0.0 } else { end });
         }
     };
     (0..seats.len()).filter(|&seat| present[seat]).for_each(|seat| offer(&mut soonest, seat, 0));

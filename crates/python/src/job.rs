@@ -1,7 +1,7 @@
 //! The loops over all workers that each round of a `Job` makes. `job/ledger.py` explains the words.
 
 use numpy::prelude::*;
-use numpy::{PyArray2, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray4};
+use numpy::{PyArray2, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1, PyReadwriteArray4};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
@@ -22,12 +22,10 @@ pub fn shape_and_values<'a>(hands: &'a mut Hands<'_>) -> PyResult<([usize; 4], &
     Ok((shape, view.into_slice().ok_or_else(|| PyValueError::new_err("hands are not in C order"))?))
 }
 
-/// One turn of a step.
+/// One turn of a step, and what it changes besides the hands.
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
-pub struct Turn {
-    /// The step's first draw, counted over all steps.
-    tick: u64,
+pub struct Turn<'py> {
     /// The one whose turn it is.
     optimizer: usize,
     playable_epoch: i64,
@@ -35,104 +33,161 @@ pub struct Turn {
     lanes: Option<usize>,
     /// Where each source's part of the 64-bit numbers ends.
     shares: Vec<f64>,
-    seats: u64,
+    /// By hand, the number of its next draw from a stream.
+    drawn: PyReadwriteArray1<'py, i64>,
+    /// By source, how many shards a hand is dealt.
+    depths: PyReadwriteArray1<'py, i64>,
 }
 
-impl Turn {
-    /// Multiples of the golden ratio spread evenly, so that every step has the mix's shares.
-    fn source(&self, seat: i64, tick: u64) -> usize {
-        let number = (tick * self.seats + seat as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+/// Has one hand play a card's next batch, and says whether that was its last.
+type Play<'a> = &'a mut dyn FnMut(&mut [i64]) -> PyResult<bool>;
+
+/// Whether some of a card's batches have had their first turn, and not their last.
+fn is_between_turns(card: &[i64]) -> bool {
+    card[POSITIONS] > card[card.len() - 1]
+}
+
+impl Turn<'_> {
+    /// Multiples of the golden ratio spread evenly, so any run of draws has the mix's shares.
+    fn source(&self, number: i64) -> usize {
+        let number = (number as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         self.shares.partition_point(|&end| end < number as f64)
     }
 
-    /// `next` has the position that is next drawn in each slot of one source, or `NONE`.
-    fn slot(&self, next: &[i64], draw: usize, tick: u64) -> Option<usize> {
-        let Some(lanes) = self.lanes else { return (*next.get(draw)? != NONE).then_some(draw) };
-        let mut held = (0..next.len()).filter(|&slot| next[slot] != NONE).take(lanes);
-        let lane = tick.checked_rem(held.clone().count() as u64)?;
-        held.nth(lane as usize)
+    fn is_playable(&self, card: &[i64]) -> bool {
+        card[EPOCH] <= self.playable_epoch
+    }
+
+    /// A first turn on indexed data. A card that awaits its later turns uses up a draw.
+    fn play_in_order(&self, cards: &mut [&mut [i64]], most: usize, play: Play<'_>) -> PyResult<()> {
+        let cards = cards.iter_mut().take(most);
+        let mut due = cards.filter(|card| self.is_playable(card) && !is_between_turns(card));
+        due.try_for_each(|card| play(card).map(drop))
+    }
+
+    /// A first turn on streams. It stops at a draw that it cannot make, which so stays the next.
+    fn draw_shards(
+        &mut self,
+        hand: usize,
+        cards: &mut [&mut [i64]],
+        (lanes, most): (usize, usize),
+        play: Play<'_>,
+    ) -> PyResult<()> {
+        let (first, sources) = (self.drawn.as_slice()?[hand], self.shares.len() + 1);
+        let slots = cards.len() / sources;
+        // For each slot that is still open, whether it may be drawn from.
+        let mut open = Vec::from_iter(
+            cards.iter().map(|card| self.is_playable(card).then(|| !is_between_turns(card))),
+        );
+        let (mut ended, mut made) = (vec![0; sources], 0);
+        while made < most as i64 {
+            let source = self.source(first + made);
+            let own = source * slots..(source + 1) * slots;
+            let mut held = own.filter(|&slot| open[slot].is_some()).take(lanes);
+            let lane = ((first + made) as usize).checked_rem(held.clone().count());
+            let slot = lane.and_then(|lane| held.nth(lane));
+            let Some(slot) = slot.filter(|&slot| open[slot] == Some(true)) else { break };
+            if play(cards[slot])? {
+                (open[slot], ended[source]) = (None, ended[source] + 1);
+            }
+            made += 1;
+        }
+        self.drawn.as_slice_mut()?[hand] += made;
+        for (depth, ended) in self.depths.as_slice_mut()?.iter_mut().zip(ended) {
+            if 2 * ended > *depth {
+                let twice_a_whole_step = 2 * ended * most as i64 / made;
+                *depth = twice_a_whole_step.min(most as i64).max(*depth);
+            }
+        }
+        Ok(())
+    }
+
+    /// A later turn has the batches that the turn before has had, whichever worker that was on.
+    fn catch_up(&self, cards: &mut [&mut [i64]], mut most: usize, play: Play<'_>) -> PyResult<()> {
+        let own = POSITIONS + self.optimizer;
+        for card in cards.iter_mut().filter(|card| self.is_playable(card)) {
+            while most > 0 && card[own] < card[own - 1] {
+                most -= 1;
+                if play(card)? {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 }
 
 /// Moves the hands of `seats` on by one turn. Returns each batch's seat, epoch, unit and position.
 ///
-/// Every turn of a step draws the same batches. One is due if the turn before has had it, and this
-/// one has not. So one whose worker was lost between two turns has only the later ones elsewhere.
-///
-/// `hands` begins at `first_seat`. `most` and `checksums` have a row for each of `seats`. So has
-/// `ends`, which says whether a draw ended its shard, unless it is a function that finds that out.
+/// `most` and `checksums` have a row for each of `seats`. So has `ends`, which says whether a draw
+/// ended its shard, unless it is a function that finds that out.
 #[pyfunction]
 pub fn play_hands<'py>(
     mut hands: Hands<'py>,
-    first_seat: i64,
     seats: PyReadonlyArray1<'py, i64>,
-    turn: Turn,
+    mut turn: Turn<'py>,
     ends: &Bound<'py, PyAny>,
     most: PyReadonlyArray1<'py, i64>,
     checksums: Option<PyReadonlyArray2<'py, i64>>,
 ) -> PyResult<Bound<'py, PyArray2<i64>>> {
-    let ([count, sources, slots, columns], values) = shape_and_values(&mut hands)?;
-    let (seats, most, own) = (seats.as_slice()?, most.as_slice()?, turn.optimizer);
+    let ([_, sources, slots, columns], values) = shape_and_values(&mut hands)?;
+    let (most, own, lanes) = (most.as_slice()?, POSITIONS + turn.optimizer, turn.lanes);
     let ended = ends.extract::<PyReadonlyArray2<'py, bool>>().ok();
     let ended = ended.as_ref().map(|each| each.as_array());
     let checksums = checksums.as_ref().map(|each| each.as_array());
-    let checksums = checksums.filter(|each| own == 0 && !each.is_empty());
+    let checksums = checksums.filter(|each| own == POSITIONS && !each.is_empty());
 
-    let position =
-        |card: &[i64]| if card[EPOCH] <= turn.playable_epoch { card[columns - 1] } else { NONE };
-    let mut next: Vec<i64> = values.chunks_exact(columns).map(position).collect();
-    let draws = most.iter().max().map_or(0, |&most| most as usize);
-    let (mut due, mut due_so_far) = (vec![[NONE; 4]; count * draws], vec![0; count]);
-    for draw in 0..draws {
-        let tick = turn.tick + draw as u64;
-        for (row, &seat) in seats.iter().enumerate() {
-            let hand = (seat - first_seat) as usize;
-            let start = (hand * sources + turn.source(seat, tick)) * slots;
-            let may_draw = (draw as i64) < most[row];
-            let place = match turn.slot(&next[start..][..slots], draw, tick) {
-                Some(slot) if may_draw => start + slot,
-                _ => continue,
-            };
-            let (card, at) = (&mut values[place * columns..][..columns], next[place]);
+    let (mut due, size) = (Vec::new(), sources * slots * columns);
+    for (row, &seat) in seats.as_slice()?.iter().enumerate() {
+        let (hand, most, before) = (seat as usize, most[row] as usize, due.len());
+        let mut cards = Vec::from_iter(values[hand * size..][..size].chunks_exact_mut(columns));
+        let mut play = |card: &mut [i64]| {
+            let (draw, at) = (due.len() - before, card[own]);
             let is_last = match &ended {
-                _ if turn.lanes.is_none() => true,
+                _ if lanes.is_none() => true,
                 Some(ended) => ended[[row, draw]],
                 None => ends.call1((draw, card[EPOCH], card[UNIT], at))?.is_truthy()?,
             };
-            next[place] = if is_last { NONE } else { at + 1 };
-
-            if card[POSITIONS + own] != at || (own > 0 && card[POSITIONS + own - 1] <= at) {
-                continue;
-            }
             if let Some(checksums) = &checksums {
-                card[CHECKSUM] = checksums[[row, due_so_far[hand]]];
+                card[CHECKSUM] = checksums[[row, draw]];
             }
-            due[hand * draws + draw] = [seat, card[EPOCH], card[UNIT], at];
-            due_so_far[hand] += 1;
-            card[POSITIONS + own] = at + 1;
-            if is_last && POSITIONS + own == columns - 1 {
+            due.push([seat, card[EPOCH], card[UNIT], at]);
+            card[own] = at + 1;
+            if is_last && own == columns - 1 {
                 card.fill(NONE);
             }
+            Ok(is_last)
+        };
+        match lanes {
+            _ if own > POSITIONS => turn.catch_up(&mut cards, most, &mut play)?,
+            Some(lanes) => turn.draw_shards(hand, &mut cards, (lanes, most), &mut play)?,
+            None => turn.play_in_order(&mut cards, most, &mut play)?,
         }
     }
-    due.retain(|[seat, ..]| *seat != NONE);
+    due.sort_by_key(|&[seat, ..]| seat);
     let shape = [due.len(), 4];
     due.into_flattened().into_pyarray(ends.py()).reshape(shape)
 }
 
-#[pyfunction]
-pub fn oldest_epoch(mut hands: Hands<'_>, source: usize) -> PyResult<i64> {
-    Ok(survey(&mut hands, source)?.0)
-}
-
-/// A source's oldest epoch in any hand, and its number of empty slots.
-pub fn survey(hands: &mut Hands<'_>, source: usize) -> PyResult<(i64, usize)> {
+/// The epoch of each slot that one source has in each hand.
+fn epochs_of<'a>(
+    hands: &'a mut Hands<'_>,
+    source: usize,
+) -> PyResult<impl Iterator<Item = impl Iterator<Item = i64> + use<'a>> + use<'a>> {
     let ([_, sources, slots, columns], values) = shape_and_values(hands)?;
     let hands = values.chunks_exact(slots * columns).skip(source).step_by(sources);
-    let epochs = hands.flat_map(|hand| (0..slots).map(|slot| hand[slot * columns + EPOCH]));
-    Ok(epochs.fold((NONE, 0), |(oldest, empty), epoch| {
-        (oldest.min(epoch), empty + usize::from(epoch == NONE))
-    }))
+    Ok(hands.map(move |hand| hand.chunks_exact(columns).map(|card| card[EPOCH])))
+}
+
+#[pyfunction]
+pub fn oldest_epoch(mut hands: Hands<'_>, source: usize) -> PyResult<i64> {
+    Ok(epochs_of(&mut hands, source)?.flatten().min().unwrap_or(NONE))
+}
+
+/// How many more cards of a source would give each hand `depth` of them.
+pub fn lacking(hands: &mut Hands<'_>, source: usize, depth: usize) -> PyResult<usize> {
+    let held = epochs_of(hands, source)?.map(|hand| hand.filter(|&epoch| epoch != NONE).count());
+    Ok(held.map(|held| depth.saturating_sub(held)).sum())
 }
 
 #[pyfunction]
@@ -161,16 +216,17 @@ pub fn tidy(hands: &mut Hands<'_>, source: usize, lanes: usize) -> PyResult<()> 
     Ok(())
 }
 
-/// Puts `cards` into a source's empty slots: first all hands' first slots, and so on.
+/// Puts `cards` into a source's empty slots before `depth`: first all hands' first, and so on.
 pub fn fill_hands(
     hands: &mut Hands<'_>,
     source: usize,
     cards: &[i64],
+    depth: usize,
     first_seat: usize,
 ) -> PyResult<()> {
     let ([count, sources, slots, columns], values) = shape_and_values(hands)?;
     let mut cards = cards.chunks_exact(columns);
-    for slot in 0..slots {
+    for slot in 0..depth {
         for hand in (0..count).map(|at| (first_seat + at) % count) {
             let place = &mut values[((hand * sources + source) * slots + slot) * columns..];
             if place[EPOCH] == NONE {

@@ -10,12 +10,13 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::dealing::{Deal, Queues, cards_in, deal_evenly, earliest};
-use crate::job::{Hands, fill_hands, shape_and_values, survey, tidy};
+use crate::job::{Hands, fill_hands, lacking, shape_and_values, tidy};
 
 /// What a note can say.
 const MOST_DRAWS: usize = u16::MAX as usize;
 const FIRST_DRAWS_OF_A_DEADLINE: usize = 8;
-const MOST_SHARDS_A_STEP: usize = 8;
+/// A hand starts with no more. It grows if its shards turn out to be short.
+const FIRST_SHARDS: usize = 8;
 const MOST_STEPS_OWED: usize = 2;
 /// Factors of a seat's slowness. By the second, every seat has a batch sooner or later.
 const IF_LATE: f64 = 1.5;
@@ -23,8 +24,6 @@ const IF_IDLE: f64 = 0.9;
 const MOST_SLOWNESS: f64 = 64.0;
 /// A seat within this factor of the usual pace counts as having it, so that noise moves no batch.
 const LIKE_THE_REST: f64 = 1.125;
-/// If a step has no fixed number of draws. A prime, so that steps begin in all lanes by turns.
-const TICKS_A_STEP: usize = 1009;
 
 enum Way {
     MicroBatches(usize),
@@ -89,8 +88,8 @@ impl Quotas {
             None => held.iter().map(|&it| ((ahead + 1) * self.draws).saturating_sub(it)).collect(),
         };
         let at_hand: usize = seats.filter(|&(_, &is)| is).map(|(held, _)| held).sum();
-        let lacking = total.map_or(usize::MAX, |total| total.saturating_sub(at_hand));
-        (lacking.min(room.iter().sum()), room)
+        let wanted = total.map_or(usize::MAX, |total| total.saturating_sub(at_hand));
+        (wanted.min(room.iter().sum()), room)
     }
 }
 
@@ -123,16 +122,11 @@ impl Quotas {
         PyArray1::from_iter(py, self.seats.iter().map(|seat| seat.most as i64))
     }
 
-    /// A hand has enough for the next step and the one after, which loaders read ahead.
+    /// The fewest that a hand has: enough for the next step and the one after, which loaders read ahead.
     #[getter]
     fn slots(&self) -> usize {
-        let shards = self.draws.min(MOST_SHARDS_A_STEP);
+        let shards = self.draws.min(FIRST_SHARDS);
         self.lanes.map_or(2 * self.draws, |lanes| shards.max(lanes + 1))
-    }
-
-    /// A step's first draw, counted over all steps.
-    fn tick(&self, step: usize) -> usize {
-        step * if self.is_fixed() { self.draws } else { TICKS_A_STEP }
     }
 
     fn state_dict<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
@@ -243,33 +237,35 @@ impl Quotas {
         Ok(())
     }
 
-    /// Fills the hands with what `take(source, most)` gives. Too few cards begin at `first_seat`.
+    /// Fills the hands, each source to its depth, with what `take(source, most)` gives. Too few cards begin
+    /// at `first_seat`.
     ///
     /// Cards that have costs are dealt for one step at a time, so that it keeps its batches.
     fn deal(
         &mut self,
-        hands: &Bound<'_, PyArray4<i64>>,
+        hands: (Bound<'_, PyArray4<i64>>, Vec<usize>),
         present: PyReadonlyArray1<'_, bool>,
         step: usize,
         take: &Bound<'_, PyAny>,
         first_seat: usize,
         has_costs: bool,
     ) -> PyResult<()> {
+        let (hands, depths) = hands;
         // `take` looks at the hands, so they are not borrowed across it.
         let take = |source, most| -> PyResult<Vec<i64>> {
             let cards = take.call1((source, most))?;
             Ok(cards.cast::<PyArray1<i64>>()?.to_vec()?)
         };
-        let &[_, sources, slots, columns] = hands.shape() else { unreachable!() };
+        let &[_, _, slots, columns] = hands.shape() else { unreachable!() };
         let (totals, present) = (self.totals(hands.py(), step)?, present.as_slice()?);
         if self.lanes.is_some() || !(totals.is_some() || has_costs && self.is_fixed()) {
-            for source in 0..sources {
-                let empty = survey(&mut hands.readwrite(), source)?.1;
+            for (source, depth) in depths.into_iter().enumerate() {
+                let empty = lacking(&mut hands.readwrite(), source, depth)?;
                 if empty > 0 {
                     tidy(&mut hands.readwrite(), source, self.lanes.unwrap_or(0))?;
                     let cards = take(source, empty)?;
                     let first = if cards.len() < empty * columns { first_seat } else { 0 };
-                    fill_hands(&mut hands.readwrite(), source, &cards, first)?;
+                    fill_hands(&mut hands.readwrite(), source, &cards, depth, first)?;
                 }
             }
             return Ok(());
@@ -296,17 +292,18 @@ impl Quotas {
         Ok(())
     }
 
-    /// After a deal: sets the quotas.
+    /// After a deal: sets the quotas. If some seats get none, the `favoured` ones are the last to.
     fn share_out(
         &mut self,
         mut hands: Hands<'_>,
         present: PyReadonlyArray1<'_, bool>,
         step: usize,
+        favoured: Vec<usize>,
     ) -> PyResult<()> {
         let most = match self.totals(hands.py(), step)? {
             Some([wanted, _]) => {
                 let queues = Queues::of(&mut hands, self.lanes.is_none())?;
-                earliest(&queues, &self.seats, present.as_slice()?, wanted, step)
+                earliest(&queues, &self.seats, present.as_slice()?, &favoured, wanted, step)
             }
             None => vec![self.draws; self.seats.len()],
         };

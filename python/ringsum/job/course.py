@@ -13,6 +13,8 @@ class Course:
     turn: int = 0
     total_weight: float | None = 0.0
     """Of all steps. It is unknown if an earlier release or another script has made some."""
+    step_weight: float = 0.0
+    """Of the step under way, once its first turn has counted."""
     has_updated: bool = False
     """In an earlier turn of this step."""
     lacks_weight: bool = False
@@ -44,10 +46,22 @@ class Course:
     awaits_log: bool = False
     """The scribe is far behind, so the next round does no work."""
 
+    @property
+    def work(self) -> str:
+        """Names what the next round does: an evaluation, or one turn of training."""
+        return self.agenda[0] if self.agenda else f"(turn {self.turn})"
+
+    def end_turn(self, turns: int) -> None:
+        self.turn = (self.turn + 1) % turns
+        if not self.turn and self.has_updated:
+            if self.total_weight is not None:
+                self.total_weight += self.step_weight
+            self.step, self.step_weight, self.has_updated = self.step + 1, 0.0, False
+
     def state_dict(self) -> dict[str, Any]:
         return vars(self)
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """An earlier release may have saved more."""
-        self.total_weight = None
+        self.total_weight, self.step_weight = None, 0.0
         vars(self).update({key: value for key, value in state.items() if key in vars(self)})

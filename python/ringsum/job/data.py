@@ -14,7 +14,7 @@ import torch
 
 from ringsum.job.contents import Contents
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.seeds import Integers, seed_everything
+from ringsum.job.seeds import Integers, seeded_aside
 
 _ALONE = {"RANK": "0", "WORLD_SIZE": "1"}
 _UNITS_COMPARED = 256
@@ -198,9 +198,13 @@ class Catalogue:
         return self._listed[source, epoch]
 
     def _list(self, source: int, epoch: int) -> Any:
-        seed_everything(self.seed, self.name, epoch)
+        """A loss or an update may be what first asks for the list, through `job.unit`."""
         listing = Listing(self.seed, epoch, self.is_training, self.items)
-        with alone(), blaming(f"the function that lists the data of {self.name}"):
+        with (
+            seeded_aside(self.seed, self.name, epoch),
+            alone(),
+            blaming(f"the function that lists the data of {self.name}"),
+        ):
             units = self.data.sources[source].units(listing)
             listed = units if isinstance(units, Sequence | np.ndarray) else [*map(_own, units)]
         if not len(listed):

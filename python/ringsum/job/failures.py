@@ -3,13 +3,13 @@
 A batch that fails goes to another worker. If it cannot be read, it is tried for ten minutes, and
 then the job fails. It is dropped only if the script has named that exception in `drop_on`.
 
-If the loss or the score fails, the second worker first repeats a batch that it knows to be good, so
-that a faulty machine condemns no data. If only the doubted batch fails, it is named and dropped. A
-worker that keeps failing where others succeed leaves. If all fail, the script is at fault.
+The second worker first does a control, so that a faulty machine condemns no data. If only the
+doubted batch fails, it is named and dropped. A worker that keeps failing where others succeed
+leaves. If rounds keep failing, and nothing counts or is dropped, the script is at fault.
 
-A worker that a batch kills or hangs can report nothing. Such a batch is dropped once several
-workers have died just as they came to it, the last with no other batch. journal/job-bad-batches.md
-has the reasons.
+A worker that a batch kills or hangs can report nothing. After two such losses a batch is *feared*.
+It is then tried alone, and only by a *proven* seat: one whose last try at this work has succeeded.
+It is dropped at the fourth loss. journal/job-bad-batches.md has the reasons.
 """
 
 import logging
@@ -17,12 +17,14 @@ import math
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 from ringsum.core.errors import Error
-from ringsum.job.data import BatchFailed, BatchId, Catalogue
+from ringsum.job.controls import Attempt, Controls
+from ringsum.job.course import Course
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, Unready
 from ringsum.job.errors import JobError
 from ringsum.job.last_batch import LastBatch
 from ringsum.job.ledger import Ledger
@@ -31,18 +33,21 @@ from ringsum.job.log import Log
 
 logger = logging.getLogger("ringsum")
 
-_MOST_IN_A_ROW, _MOST_FOR_A_SEAT = 16, 4
-"""Failures with no good batch between them. A round of a large job alone may bring more than 16."""
+PROVEN = "proven"
+"""In a note: this seat has succeeded at a batch, though that has not counted."""
+
+_CONTROL = "a batch that was tried as a control"
+_MOST_FRUITLESS = 16
 _MOST_ALONE = 6
 _MOST_VICTIMS = 4
 _VICTIMS_IN_COMPANY = 2
-"""After so many, a batch is tried alone."""
+"""After so many, a batch is feared."""
 _MOST_SUSPECTS = 1 << 16
 _TRACEBACK_CHARACTERS = 2000
 _CHARACTERS_A_ROUND = 1 << 19
 """In an outage every worker reports one."""
 _SECONDS_OF_OUTAGE = 600.0
-_SAVED = "_suspects", "_victims", "_dropped", "_in_a_row", "_last"
+_SAVED = "_suspects", "_victims", "_dropped", "_unread_for", "_fruitless", "_last"
 
 _Key = tuple[str, int, int, int]
 
@@ -65,52 +70,99 @@ class _Report(NamedTuple):
     is_unreadable: bool
     is_blameless: bool
     may_drop: bool
-    is_overdue: bool
+    unread_for: float
     why: str
 
 
 class Failures:
-    def __init__(self, budget: int, log: Log) -> None:
-        self._budget, self._log = budget, log
+    def __init__(self, budget: int, course: Course, log: Log) -> None:
+        self._budget, self._course, self._log = budget, course, log
         self._suspects: dict[_Key, str] = {}
         """The worker on which each has failed."""
         self._victims: dict[_Key, list[str]] = {}
         """The workers that were lost while each was their next."""
         self._dropped: dict[_Key, bool] = {}
         """Whether each could not be read, which ends its shard."""
-        self._in_a_row = 0
+        self._unread_for: dict[_Key, float] = {}
+        """The seconds from each one's first failed read to its last."""
+        self._proven: dict[str, set[str]] = {}
+        """By work."""
+        self._fruitless = 0
+        """The rounds that have had a failure, since a batch last counted or was dropped."""
         self._last = ""
         # This worker's own, and no part of the state.
         self.last_batch = LastBatch()
-        self._repeat_a_good_one: dict[str, Callable[[], object]] = {}
-        self._unread_since: dict[_Key, float] = {}
-        self._seats = 1
-        self._failed_alone, self._worker = 0, ""
+        self._controls = Controls(course, self.last_batch)
+        self._unread_at: dict[_Key, float] = {}
+        """When this worker last heard of `_unread_for`, by its own clock."""
+        self._seats, self._worker = 1, ""
+        self._failed_alone = Counter[str]()
+        """By work."""
 
     def state_dict(self) -> dict[str, Any]:
-        return {key: getattr(self, key) for key in _SAVED}
+        proven = {work: sorted(seats) for work, seats in sorted(self._proven.items())}
+        return {key: getattr(self, key) for key in _SAVED} | {"proven": proven}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update(state)
+        vars(self).update({key: state[key] for key in _SAVED if key in state})
+        self._proven = {work: {*seats} for work, seats in state.get("proven", {}).items()}
+        self._unread_at = dict.fromkeys(self._unread_for, time.monotonic())
+
+    def resume(self) -> None:
+        """The script may have been mended, and storage has at least half its time to come back."""
+        self._proven, self._fruitless = {}, 0
+        self._unread_for = {k: min(v, _SECONDS_OF_OUTAGE / 2) for k, v in self._unread_for.items()}
+
+    @property
+    def proven(self) -> Set[str]:
+        """For the work at hand."""
+        return self._proven.get(self._course.work, frozenset())
 
     # ---- Work
 
-    def read(self, loaders: Loaders, batch: BatchId, seconds: float = math.inf) -> Read:
+    @property
+    def has_succeeded(self) -> bool:
+        """This process, at the work at hand."""
+        return self._controls.has_one
+
+    def read(
+        self,
+        seat: str,
+        loaders: Loaders,
+        batch: BatchId,
+        attempt: Attempt,
+        seconds: float = math.inf,
+    ) -> Read:
         """A batch that has been dropped reads as missing. For `seconds`, see `Loaders.get`."""
         data = loaders.catalogue.name
+
+        def is_unfit(other: BatchId) -> bool:
+            return (data, *other) in self._dropped or self._is_feared(data, other)
+
+        def control() -> None:
+            self._controls.run(loaders, attempt, batch, is_unfit)
+
         if self._dropped.get(key := (data, *batch)):
             return Read(None)
-        with self.last_batch.at(loaders.catalogue, batch):
-            read = loaders.get(batch, seconds)
+        if self.must_prove(seat, data, [batch]):
+            control()
+            raise Unready(batch, PROVEN)
+        try:
+            with self.last_batch.at(loaders.catalogue, batch):
+                read = loaders.get(batch, seconds)
+        except BatchFailed as failed:
+            if key in self._suspects and failed.is_unreadable and failed.may_drop:
+                control()
+            raise
         if key in self._dropped:
             return read._replace(pickled=None)
-        if key in self._suspects and (repeat := self._repeat_a_good_one.get(data)):
-            try:
-                repeat()
-            except BatchFailed as failed:
-                failed.batch, failed.is_blameless = batch, True
-                raise
+        if key in self._suspects and read.pickled is not None:
+            control()
         return read
+
+    def must_prove(self, seat: str, data: str, batches: Iterable[BatchId]) -> bool:
+        """Whether the seat spends this round on a control, so that its loss would blame nothing."""
+        return seat not in self.proven and any(self._is_feared(data, each) for each in batches)
 
     def repeats(self, data: str, batches: Callable[[], Iterable[BatchId]]) -> bool:
         """Whether reading them will take the time of one more, since a good one comes first."""
@@ -129,40 +181,42 @@ class Failures:
         keys = [(catalogue.name, *batch) for batch in batches]
         return any(key in self._suspects or key in self._victims for key in keys)
 
-    def feared(self) -> set[BatchId]:
-        """The training batches that may be what kills workers."""
+    def feared(self, data: str) -> set[BatchId]:
         often = (key for key, names in self._victims.items() if len(names) >= _VICTIMS_IN_COMPANY)
-        return {BatchId(*key[1:]) for key in often}
+        return {BatchId(*key[1:]) for key in often if key[0] == data}
+
+    def _is_feared(self, data: str, batch: BatchId) -> bool:
+        return len(self._victims.get((data, *batch), ())) >= _VICTIMS_IN_COMPANY
 
     def report(self, worker: str, catalogue: Catalogue, failed: BatchFailed) -> list[Any]:
         """What this worker's note says of a failure."""
-        self._worker = worker
-        if self._failed_alone >= _MOST_ALONE:
+        self._worker, key = worker, (catalogue.name, *failed.batch)
+        if (alone := self._failed_alone[self._course.work]) >= _MOST_ALONE:
             raise Error(
-                f"{worker} leaves the job, since {self._failed_alone} batches in a row have failed "
+                f"{worker} leaves the job, since {alone} batches in a row have failed "
                 f"on it and on no other worker. Check its machine. The last: {failed.why}"
             )
-        what = "a batch that was good" if failed.is_blameless else catalogue.describe(failed.batch)
+        what = _CONTROL if failed.is_blameless else catalogue.describe(failed.batch)
         logger.warning("%s: %s has failed: %s", worker, what, failed.why.splitlines()[-1])
         why = failed.why[-min(_TRACEBACK_CHARACTERS, _CHARACTERS_A_ROUND // self._seats) :]
-        since = self._unread_since.get((catalogue.name, *failed.batch), math.inf)
-        is_overdue = time.monotonic() - since > _SECONDS_OF_OUTAGE
-        return [
-            *_Report(
-                failed.batch,
-                failed.is_unreadable,
-                failed.is_blameless,
-                failed.may_drop,
-                is_overdue,
-                why,
-            )
-        ]
+        now = time.monotonic()
+        unread_for = self._unread_for.get(key, 0.0) + now - self._unread_at.get(key, now)
+        kind = failed.is_unreadable, failed.is_blameless, failed.may_drop
+        return [*_Report(failed.batch, *kind, unread_for, why)]
 
-    def note_own_success(self, data: str, repeat: Callable[[], object]) -> None:
-        """`repeat` does the work on that good batch again."""
-        self._repeat_a_good_one[data], self._failed_alone = repeat, 0
+    def note_own_success(self, batch: BatchId, read: Read) -> None:
+        self._controls.keep(batch, read)
+        self._failed_alone[self._course.work] = 0
 
     # ---- Apply
+
+    def prove(self, seats: Iterable[str]) -> None:
+        self._proven.setdefault(self._course.work, set()).update(seats)
+
+    def forget_seats(self, seats: Collection[str]) -> None:
+        """They have left, or have been restarted."""
+        for proven in self._proven.values():
+            proven.difference_update(seats)
 
     def judge(
         self,
@@ -171,15 +225,16 @@ class Failures:
         ledger: Ledger,
         *,
         has_good_ones: bool,
-        is_proven: bool,
+        is_waiting: bool = False,
     ) -> None:
-        """If the data `is_proven`, its failures say nothing against the script.
+        """A round that `is_waiting` for a sound worker says nothing against the script.
 
-        That holds for reads once the job has made a step, and for all of an evaluation's batches
-        once it has a score: its good ones are soon done, and the bad ones then come in a row.
+        Nor does an outage, once the job has made a step.
         """
-        self._failed_alone += has_good_ones and self._worker in reports
+        work, has_dropped = self._course.work, False
+        self._failed_alone[work] += has_good_ones and self._worker in reports
         self._seats = max(1, len(ledger.seats))
+        self._proven.get(work, set()).difference_update(reports)
         for worker, fields in reports.items():
             report = _Report(BatchId(*fields[0]), *fields[1:])
             key, what = (catalogue.name, *report.batch), catalogue.describe(report.batch)
@@ -187,22 +242,25 @@ class Failures:
             is_confirmed = first is not None and ledger.is_second_opinion(first, worker)
             if is_confirmed and report.may_drop and not report.is_blameless:
                 self._drop(catalogue, report.batch, report.why, is_unreadable=report.is_unreadable)
-                self._in_a_row -= is_proven and not catalogue.is_training
+                self._failed_alone[work] *= self._worker not in (first, worker)
+                has_dropped = True
                 continue
             self._suspects[key] = worker
-            if report.is_blameless:
-                self._note_failure(f"one that had been good:\n{report.why}")
-            elif not report.may_drop:
-                self._unread_since.setdefault(key, time.monotonic())
-                self._failed_alone *= not is_confirmed
-                if report.is_overdue:
+            self._last = f"{_CONTROL if report.is_blameless else what}:\n{report.why}"
+            if not report.may_drop:
+                self._unread_for[key], self._unread_at[key] = report.unread_for, time.monotonic()
+                self._failed_alone[work] *= not is_confirmed
+                is_waiting |= self._course.step > 0 or not catalogue.is_training
+                if report.unread_for > _SECONDS_OF_OUTAGE:
                     raise _giving_up(what, report.why, is_outage=not has_good_ones)
-                if is_confirmed and catalogue.is_training and not is_proven:
-                    self._note_failure(f"{what}:\n{report.why}")
-        _keep_the_newest(self._suspects)
-        if has_good_ones:
-            self._in_a_row = 0
-        self._check_streak(max(_MOST_IN_A_ROW, _MOST_FOR_A_SEAT * self._seats) - 1)
+        for table in self._suspects, self._unread_for, self._unread_at:
+            _keep_the_newest(table)
+        if has_good_ones or has_dropped:
+            self._fruitless = 0
+        elif reports and not is_waiting:
+            self._fruitless += 1
+        if self._fruitless >= _MOST_FRUITLESS:
+            raise self._against_the_script(f"{_MOST_FRUITLESS} rounds in a row have all failed")
 
     def judge_lost(self, catalogue: Catalogue, worker: str, batches: list[BatchId]) -> None:
         """The worker was lost when these were its next."""
@@ -210,8 +268,7 @@ class Failures:
             victims = self._victims.setdefault((catalogue.name, *batch), [])
             if victims[-1:] != [worker]:
                 victims.append(worker)
-            is_alone = len(batches) == 1 if catalogue.data.is_indexed else batch == batches[-1]
-            if len(victims) >= _MOST_VICTIMS and is_alone:
+            if len(victims) >= _MOST_VICTIMS and len(batches) == 1:
                 why = f"{', '.join(victims)} have each died or hung as they came to it"
                 # The rest of a shard is given up only if reading past the batch kills one more.
                 is_unreadable = catalogue.data.is_indexed or len(victims) > _MOST_VICTIMS
@@ -234,18 +291,14 @@ class Failures:
             if count + len(self._victims.get((catalogue.name, *batch), ())) >= _MOST_VICTIMS
         ]
 
-    def check_end(self) -> None:
-        """At the end of an epoch or a job that has had no good batch."""
-        self._check_streak(0)
-
-    def end_evaluation(self, data: str, *, has_good_ones: bool) -> None:
-        if not has_good_ones:
-            self._check_streak(0)
-        self._in_a_row = max(0, self._in_a_row - sum(key[0] == data for key in self._dropped))
-        self.forget(data)
+    def check_end(self, data: str) -> None:
+        """At the end of an epoch, an evaluation or a job that has had no good batch."""
+        if lost := sum(key[0] == data for key in self._dropped):
+            raise self._against_the_script(f"the last {lost} batches have all failed")
 
     def forget(self, data: str, is_over: Callable[[BatchId], bool] = lambda _: True) -> None:
-        for table in self._suspects, self._victims, self._dropped, self._unread_since:
+        tables = self._suspects, self._victims, self._dropped, self._unread_for, self._unread_at
+        for table in tables:
             for key in [key for key in table if key[0] == data and is_over(BatchId(*key[1:]))]:
                 del table[key]
 
@@ -253,8 +306,7 @@ class Failures:
         key, what = (catalogue.name, *batch), catalogue.describe(batch)
         if is_unreadable and not catalogue.data.is_indexed:
             what += ", with the rest of that shard"
-        self._dropped[key], self._failed_alone = is_unreadable, 0
-        self._note_failure(f"{what}:\n{why}")
+        self._dropped[key], self._last = is_unreadable, f"{what}:\n{why}"
         self._log.add(dropped=batch, warning=f"dropped {self._last}")
         alike = 1 if len(catalogue.data.sources) > 1 else 2  # A mix keeps only this epoch's.
         if (lost := sum(each[:alike] == key[:alike] for each in self._dropped)) > self._budget:
@@ -264,16 +316,11 @@ class Failures:
                 f"{self._last}"
             )
 
-    def _note_failure(self, what: str) -> None:
-        self._in_a_row, self._last = self._in_a_row + 1, what
-
-    def _check_streak(self, most: int) -> None:
-        if self._in_a_row > most:
-            raise JobError(
-                f"the last {self._in_a_row} batches have all failed, so the fault is "
-                "the script's or the model's. Mend it and launch the job again, or go back with "
-                f"`ringsum rollback`. The last was {self._last}"
-            )
+    def _against_the_script(self, what: str) -> JobError:
+        return JobError(
+            f"{what}, so the fault is the script's or the model's. Mend it and launch the job "
+            f"again, or go back with `ringsum rollback`. The last was {self._last}"
+        )
 
 
 def _giving_up(what: str, why: str, *, is_outage: bool) -> Error:

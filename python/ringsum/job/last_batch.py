@@ -1,12 +1,15 @@
 """Keeps the name of the batch at hand in a local file, so that a worker's restart can say it.
 
-A batch that kills a job's only worker leaves nobody else to name it.
+A batch that kills a job's only worker leaves nobody else to name it. A worker that a batch has hung
+exits, so that its launcher restarts it. Or a few such would leave the job without a quorum.
 """
 
 import logging
+import math
 import os
 import tempfile
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -15,11 +18,19 @@ from ringsum.job.data import BatchId, Catalogue, digest_of
 logger = logging.getLogger("ringsum")
 
 _BYTES = 2048
+_SECONDS_BETWEEN_LOOKS = 0.5
 
 
 class LastBatch:
     def __init__(self) -> None:
         self._file: int | None = None
+        self._at: tuple[Catalogue, BatchId] | None = None
+        self._most_seconds = math.inf
+        self._is_awaited: Callable[[], bool] = bool
+
+    def limit(self, seconds: float, is_awaited: Callable[[], bool]) -> None:
+        """One batch may take longer than that only while the ring waits for this worker."""
+        self._most_seconds, self._is_awaited = seconds, is_awaited
 
     @contextmanager
     def kept(self, folder: str, seat: str) -> Iterator[None]:
@@ -38,9 +49,14 @@ class LastBatch:
             path.unlink()
         with suppress(OSError):
             self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        has_ended = threading.Event()
+        threading.Thread(
+            target=self._watch, args=(seat, has_ended), name="ringsum-batch", daemon=True
+        ).start()
         try:
             yield
         finally:
+            has_ended.set()
             file, self._file = self._file, None
             if file is not None:
                 os.close(file)
@@ -49,10 +65,25 @@ class LastBatch:
     @contextmanager
     def at(self, catalogue: Catalogue, batch: BatchId) -> Iterator[None]:
         self._write(catalogue.describe(batch) if self._file is not None else "")
+        self._at = catalogue, batch
         try:
             yield
         finally:
+            self._at = None
             self._write("")
+
+    def _watch(self, seat: str, has_ended: threading.Event) -> None:
+        """It counts looks and not seconds, so a worker that was frozen lives on."""
+        seen, looks = None, 0
+        while not has_ended.wait(_SECONDS_BETWEEN_LOOKS):
+            seen, looks = (at := self._at), looks + 1 if at is seen else 0
+            is_hung = looks * _SECONDS_BETWEEN_LOOKS > self._most_seconds
+            if at and is_hung and not self._is_awaited():
+                logger.error(
+                    "%s has hung for %g s on %s, and its ring no longer waits for it, so it exits",
+                    *(seat, self._most_seconds, at[0].describe(at[1])),
+                )
+                os._exit(1)
 
     def _write(self, text: str) -> None:
         if self._file is not None:

@@ -5,11 +5,15 @@ counted, and for each optimizer's turn the position of its next batch. A card is
 *hand*, in the *pool* of those that came back, or beyond its source's *cursor*. It leaves only when
 its last batch has counted, which is why each batch counts once. All hands are one array, so that a
 round's loops over workers are native. Each process of a replica has its own *seat*, and so a hand.
+
+A hand counts its *draws* from streams, and a draw's number chooses its source and its lane. The
+count moves only when a draw has counted, so a mix keeps its shares whatever is late or fails.
 """
 
 from bisect import bisect
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from functools import partial
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -28,8 +32,13 @@ _EPOCH, _UNIT, _CHECKSUM, _POSITIONS = 0, 1, 2, 3
 """A card's columns, as in crates/python/src/job.rs. An indexed card's checksum is its shape."""
 _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
+_MOST_DRAWS = (1 << 16) - 1
+"""What a note can say."""
 _MOST_ROUNDS_UNREAD = 64
 """A shard then goes to another worker, which must read past its first part."""
+_DRAWS_APART = 1_737_287
+"""Between the hands' first numbers. Times the golden ratio it ends in .41421, as the root of 2
+does, so one step's draws have a mix's shares on any number of seats."""
 _SAVED = ("seats", "present", "epoch", "to_skip", "hands", "pool", "cursors", "orders", "lineage")
 
 
@@ -37,9 +46,15 @@ def seat_of(worker: str, rank: int) -> str:
     return f"{worker}.{rank}" if rank else worker
 
 
-def _size_of(size: int | Callable[[int], int], step: int) -> int:
+def _size_of(size: int | Callable[[int], int], steps: int | None, step: int) -> int:
+    """Hands are dealt ahead, and so also for steps that the job will not make."""
+    step = min(step, steps - 1) if steps else step
     with blaming(f"batches_per_step, for step {step},"):
         return whole("batches_per_step", size(step) if callable(size) else size)
+
+
+def _are_between_turns(cards: Integers) -> Flags:
+    return cards[..., _POSITIONS] > cards[..., -1]
 
 
 class Ledger:
@@ -53,6 +68,7 @@ class Ledger:
         *,
         has_epoch_tasks: bool = False,
         per_step: int | Callable[[int], int] | None = None,
+        steps: int | None = None,
         has_deadline: bool = False,
     ) -> None:
         """Each seat has `draws` batches in a step, on which `turns` optimizers take turns."""
@@ -70,11 +86,10 @@ class Ledger:
         self._shares = np.cumsum([source.weight for source in sources])[:-1] * 2.0**64
         self._lanes = 0 if self._is_indexed else max(1, catalogue.data.num_workers)
         """How many shards of a source a worker reads by turns."""
-        size = partial(_size_of, per_step) if per_step else None
+        size = partial(_size_of, per_step, steps) if per_step else None
         self.quotas = _core.Quotas(self._lanes or None, draws, size, has_deadline)
         self._shape = len(sources), self.quotas.slots, _POSITIONS + turns
 
-        self._set_seats([])
         self.present: Flags = np.zeros(0, bool)
         """For each seat, whether the last round heard from it."""
         self.epoch = 0
@@ -82,6 +97,10 @@ class Ledger:
         self.to_skip = 0
         self.hands: Integers = np.full((0, *self._shape), _NONE)
         """By seat, source and slot."""
+        self._drawn: Integers = np.zeros(0, np.int64)
+        """The number of each hand's next draw, and then those that leavers have left for others."""
+        self._depths: Integers = np.zeros(len(sources), np.int64)
+        """By source, how many cards a hand is dealt. It grows if shards are short."""
         self.pool: Integers = np.full((0, self._shape[-1]), _NONE)
         self.cursors: Integers = np.zeros((len(sources), 2), np.int64)
         self._furthest = 0
@@ -102,15 +121,20 @@ class Ledger:
         """The seats that are reading past the first part of a shard, in that round."""
         self.withheld: Sequence[BatchId] = ()
         """Their cards go to no other worker in this round's deal."""
+        self._favoured: set[str] = set()
+        """The seats that this round has passed a hand to, which are to play it next."""
+        self._set_seats([])
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
         self._workers = seats[:: self._seats_each]
         self._crew = frozenset(self._workers)
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
+        more = _DRAWS_APART * np.arange(len(self._drawn), len(seats))
+        self._drawn = np.concatenate([self._drawn, more])
 
     def state_dict(self) -> dict[str, Any]:
-        private = "_seats_each", "_unread", "_furthest", "_early"
+        private = "_seats_each", "_unread", "_furthest", "_early", "_drawn", "_depths"
         own = {key: getattr(self, key) for key in (*_SAVED, *private)}
         return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
@@ -119,13 +143,14 @@ class Ledger:
         vars(self).update({k: v for k, v in state.items() if k not in ("items", "places")})
         self._catalogue.items, self._catalogue.places = state.get("items"), state.get("places", {})
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
+        self._depths = np.array(self._depths)
         self._set_seats(self.seats)
         self._shape = self._shape[0], self.hands.shape[2], self._shape[2]
 
     def marks(self) -> list[Any]:
         """What workers compare in every round."""
         numbers = b"%d %d" % (self.lineage, self.to_skip)
-        return [self.hands, self.pool, self.cursors, self.quotas.most, numbers]
+        return [self.hands, self.pool, self.cursors, self._drawn, self.quotas.most, numbers]
 
     @property
     def has_other_turns(self) -> bool:
@@ -140,8 +165,10 @@ class Ledger:
             self._set_seats([])
             self.hands, self.present = self.hands[:0], self.present[:0]
         self.quotas.resume(len(self.seats))
+        if has_new_data:
+            self._depths = np.zeros(self._shape[0], np.int64)
         if self.quotas.is_fixed:
-            self._shape = self._shape[0], self.quotas.slots, self._shape[2]
+            self._shape = self._shape[0], self._fit_depths(), self._shape[2]
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
@@ -219,6 +246,10 @@ class Ledger:
             self._looked_up = names, seats.reshape(-1)
         return self._looked_up[1]
 
+    def names_in(self, counted: Integers) -> Iterator[str]:
+        """The seats that have had these batches."""
+        return compress(self.seats, np.bincount(counted[:, 0]).tolist())
+
     def flags_of(self, workers: list[str]) -> Flags:
         """For each seat, whether it is of one of these workers. Not all of them may be seated."""
         flags = np.zeros(len(self.seats), bool)
@@ -252,6 +283,13 @@ class Ledger:
     def quota(self, name: str) -> int:
         return int(self.quotas.most[self._seat_of[name]]) if name in self._seat_of else 0
 
+    def left_over(self, name: str, turn: int) -> int:
+        """How many batches of a worker's hand have had the turn before this one, and no more."""
+        if not turn or name not in self._seat_of:
+            return 0
+        positions = self.hands[self._seat_of[name], ..., _POSITIONS:]
+        return min(_MOST_DRAWS, int((positions[..., turn - 1] - positions[..., turn]).sum()))
+
     def held(self, name: str) -> list[BatchId]:
         """The next batch of each card in a worker's hand."""
         if name not in self._seat_of:
@@ -280,7 +318,7 @@ class Ledger:
         ]
 
     def draw(
-        self, name: str, step: int, turn: int, is_last: Callable[[BatchId], bool], most: int
+        self, name: str, turn: int, is_last: Callable[[BatchId], bool], most: int
     ) -> tuple[list[BatchId], Flags]:
         """A worker's batches, and all that `count` cannot derive: which draws ended a shard."""
         ended = np.zeros(most, bool)
@@ -291,14 +329,13 @@ class Ledger:
             ended[draw] = has_ended = is_last(BatchId(*batch))
             return has_ended
 
-        return self._play_one(self._seat_of[name], self._turn(step, turn), ends, most), ended
+        return self._play_one(self._seat_of[name], turn, ends, most), ended
 
-    def draws_for(self, batches: Set[BatchId], name: str, step: int, ended: Flags) -> int:
+    def draws_for(self, batches: Set[BatchId], name: str, ended: Flags) -> int:
         """The most draws of a step's first turn that give a worker no batches but these."""
-        seat, turn = self._seat_of[name], self._turn(step, 0)
 
         def has_others(most: int) -> bool:
-            return not batches >= {*self._play_one(seat, turn, ended[None], most)}
+            return not batches >= {*self._play_one(self._seat_of[name], 0, ended[None], most)}
 
         return bisect(range(1, len(ended) + 1), False, key=has_others)
 
@@ -309,7 +346,6 @@ class Ledger:
         seats: Integers,
         taken: Integers,
         ended: Flags,
-        step: int,
         turn: int,
         checksums: Integers | None = None,
     ) -> Integers:
@@ -317,9 +353,8 @@ class Ledger:
 
         A seat's `checksums` are in the order of the batches that `draw` gave it.
         """
-        drawn = _core.play_hands(
-            self.hands, 0, seats, self._turn(step, turn), ended, taken, checksums
-        )
+        terms = self._terms(turn) | {"drawn": self._drawn, "depths": self._depths}
+        drawn = _core.play_hands(self.hands, seats, terms, ended, taken, checksums)
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.end_epoch()
@@ -367,6 +402,8 @@ class Ledger:
             come = self.names_of(sorted(names - self._crew, key=by_number))
             self._give_back(self.hands[~stays])
             self.quotas.reseat(stays, len(come))
+            seated, spare = np.split(self._drawn, [len(stays)])
+            self._drawn = np.concatenate([seated[stays], spare, seated[~stays]])
             empty = np.full((len(come), *self._shape), _NONE)
             self.hands = np.ascontiguousarray(np.concatenate([self.hands[stays], empty]))
             self._set_seats(self.names_of(name for name in workers if name in names) + come)
@@ -375,26 +412,38 @@ class Ledger:
         self._taken = np.zeros(len(self.seats), np.int64)
         self._taken[seats] = taken
 
-    def pass_on(self, names: Sequence[str]) -> None:
+    def pass_on(self, names: Sequence[str], preferred: Set[str] = frozenset()) -> None:
         """Swaps these seats' hands with those before them, of other workers if there are any."""
-        seats = self.seats_of(names)
+        passing = seats = self.seats_of(names)
         others = np.setdiff1d(np.flatnonzero(self.present), seats)
         is_afar = ~np.isin(others // self.processes, seats // self.processes)
         others = others[is_afar] if is_afar.any() else others
-        others = np.roll(others, -np.searchsorted(others, seats[0]))[-len(seats) :]
+        others = np.roll(others, -np.searchsorted(others, seats[0]))
+        is_preferred = [self.seats[seat] in preferred for seat in others.tolist()]
+        others = others[np.argsort(is_preferred, kind="stable")][-len(seats) :]
         seats = np.concatenate([seats, others])
         givers, workers = np.roll(seats, max(1, len(others))), np.unique(seats // self.processes)
         if len(workers) > 1 and (givers // self.processes == seats // self.processes).any():
             seats = (workers[:, None] * self.processes + np.arange(self.processes)).reshape(-1)
             givers = np.roll(seats, self.processes)  # Or a hand might never leave its replica.
-        self.hands[seats] = self.hands[givers]
+        self.hands[seats], self._drawn[seats] = self.hands[givers], self._drawn[givers]
+        self._favoured.update(self.seats[seat] for seat in seats[np.isin(givers, passing)].tolist())
 
-    def deal(self, step: int, *, vacated: int | None = None, may_list: bool = True) -> None:
+    def deal(
+        self,
+        step: int,
+        *,
+        vacated: int | None = None,
+        may_list: bool = True,
+        feared: Set[BatchId] = frozenset(),
+        proven: Set[str] = frozenset(),
+    ) -> None:
         """Fills the hands, so that a healthy step takes an epoch's next batches, and sets quotas.
 
         After a loss, give the seat that it has `vacated`. The cards are then shuffled, and if they
         are few go far from it. Or workers that are lost in order would all hold the same card.
         Unless it `may_list`, it begins no epoch: a task that is due may yet change the data.
+        A hand whose next batches include a `feared` one goes to a `proven` seat, if there is one.
         """
         if stuck := [name for name, count in self._unread.items() if count >= _MOST_ROUNDS_UNREAD]:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
@@ -411,35 +460,65 @@ class Ledger:
         self._fit_hands()
         first = self.epoch if vacated is None else vacated + len(self.seats) // 2
         has_costs = bool(self._catalogue.data.sources[0].shapes)
-        self.quotas.deal(self.hands, self.present, step, take, first, has_costs)
+        hands = self.hands, self._depths.tolist()
+        self.quotas.deal(hands, self.present, step, take, first, has_costs)
+        self._deal_those_between_turns()
         if self._shape[0] == 1:  # The sources of a mix never run out.
             _core.tidy_hands(self.hands, self._lanes)
             self._share_the_last(self.hands[:, 0])
-        self.quotas.share_out(self.hands, self.present, step)
+        if feared and not proven.isdisjoint(present := [*compress(self.seats, self.present)]):
+            unproven = (name for name in present if name not in proven)
+            if names := [name for name in unproven if not feared.isdisjoint(self.held(name))]:
+                self.pass_on(names, proven)
+        favoured, self._favoured = self.seats_of(self._favoured & self._seat_of.keys()), set()
+        self.quotas.share_out(self.hands, self.present, step, sorted(favoured.tolist()))
+
+    def _fit_depths(self) -> int:
+        """Returns how many slots a hand needs."""
+        least = self.quotas.slots
+        self._depths = self._depths.clip(least, max(least, 2 * self.quotas.draws))
+        return int(self._depths.max())
 
     def _fit_hands(self) -> None:
         """They grow with the queues, and shrink only if those have become far shorter."""
-        (sources, slots, columns), needed = self._shape, self.quotas.slots
-        if not needed <= slots <= 2 * needed:
-            _core.tidy_hands(self.hands, self._lanes)
-            self._give_back(self.hands[:, :, needed:])
-            self._shape, kept = (sources, needed, columns), self.hands[:, :, :needed]
-            self.hands = np.full((len(self.seats), *self._shape), _NONE)
-            self.hands[:, :, :slots] = kept
+        slots, needed = self._shape[1], self._fit_depths()
+        if slots < needed or (slots > 2 * needed and not _are_between_turns(self.hands).any()):
+            self._resize(needed)
 
-    def _turn(self, step: int, turn: int) -> dict[str, Any]:
+    def _resize(self, slots: int) -> None:
+        _core.tidy_hands(self.hands, self._lanes)
+        self._give_back(self.hands[:, :, slots:])
+        self._shape, kept = (self._shape[0], slots, self._shape[2]), self.hands[:, :, :slots]
+        self.hands = np.full((len(self.seats), *self._shape), _NONE)
+        self.hands[:, :, : kept.shape[2]] = kept
+
+    def _deal_those_between_turns(self) -> None:
+        """However many have come back, as at a resume on fewer workers, the next turn has all."""
+        if self._turns == 1 or not len(self.pool) or not self.present.any():
+            return
+        is_due = _are_between_turns(self.pool) & ~self._are_withheld(self.pool)
+        is_due &= self.pool[:, _EPOCH] <= self._playable_epoch
+        if not is_due.any():
+            return
+        cards, self.pool = self.pool[is_due], self.pool[~is_due]
+        seats, sources = np.flatnonzero(self.present), cards[:, _UNIT] % self._shape[0]
+        slots, places = np.divmod(np.arange(len(cards)), len(seats))
+        slots += (self.hands[seats, ..., _EPOCH] != _NONE).sum(axis=-1).max()
+        self._resize(max(self._shape[1], int(slots[-1]) + 1))
+        self.hands[seats[places], sources, slots] = cards
+
+    def _terms(self, turn: int) -> dict[str, Any]:
         return {
-            "tick": self.quotas.tick(step),
             "optimizer": turn,
             "playable_epoch": self._playable_epoch,
             "lanes": self._lanes or None,
             "shares": self._shares.tolist(),
-            "seats": len(self.seats),
         }
 
-    def _play_one(self, seat: int, turn: dict[str, Any], ends: Any, most: int) -> list[BatchId]:
+    def _play_one(self, seat: int, turn: int, ends: Any, most: int) -> list[BatchId]:
+        terms = self._terms(turn) | {"drawn": self._drawn[[seat]], "depths": self._depths.copy()}
         hand = self.hands.take([seat], axis=0)
-        drawn = _core.play_hands(hand, seat, np.array([seat]), turn, ends, np.array([most]), None)
+        drawn = _core.play_hands(hand, np.array([0]), terms, ends, np.array([most]), None)
         return [BatchId(*batch) for _, *batch in drawn.tolist()]
 
     def _note_unread(self, played: Integers) -> None:

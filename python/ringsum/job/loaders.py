@@ -145,6 +145,17 @@ class Loaders:
         failed.may_drop = is_named if read is _DIED else read.is_named
         raise failed
 
+    def first_batches(self, first: BatchId, most: int) -> dict[BatchId, Read]:
+        """Of any unit. The next `hold` forgets it again."""
+        self._held, reads = {first[:2]: 0, **self._held}, {}
+        for position in range(most):
+            read = self.get(batch := first._replace(position=position))
+            if read.pickled is not None:
+                reads[batch] = read
+            if read.is_last:
+                break
+        return reads
+
     def _await(self, batch: BatchId, seconds: float) -> Read:
         deadline = time.monotonic() + seconds
         while not self.is_signalled():
@@ -247,8 +258,11 @@ class _Reader:
                     batches = iter(source.read(unit))
                 if (batch := next(batches, _END)) is _END:
                     _check_length(items, source.min_items(unit) if source.min_items else 0)
-                    if 0 < first.position >= position:
+                    if position < first.position:
                         raise EOFError("the shard is shorter than when it was last read")
+                    if 0 < position == first.position and source.key:
+                        # Its last batch has counted at a time when no reader could look past it.
+                        end = Read(None, checksums=(checksum, checksum))
                     break
                 checksums = None
                 if source.key:

@@ -1,6 +1,7 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import compress
@@ -59,7 +60,7 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log)
+        self._failures = Failures(recipe.max_dropped, course, self.log)
         self.last_batch = self._failures.last_batch
         self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
@@ -90,7 +91,7 @@ class Machine:
         self.state.accepts_sorted_keys = SORTED_KEYS in recipe.accept
         self.compared_by_the_job = self._hyperparameters.names_of_schedulers
         """The names in `identity` that the folder is to let pass."""
-        self._checked: set[int | str] = set()
+        self._checked: set[str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._has_stale_reads = False
         self._listed_in: int | None = None
@@ -132,15 +133,18 @@ class Machine:
     ) -> dict[str, Array]:
         """Begins a round, and fills in its note. Returns the exact tensors to hand in."""
         course, exact = self.course, {}
-        kind = course.agenda[0] if course.agenda else course.turn
         note.digests = self.checks.before_work(
             course.round,
             [repr(course).encode(), *self.ledger.marks()],
             self._buffers.begin(),
-            is_thorough=not is_held and kind not in self._checked,
+            is_thorough=not is_held and course.work not in self._checked,
         )
         self.log.report(note)
         self.absences.report(note)
+        # A replica's processes watch each other, and a first batch may be compiled at length.
+        is_watched = isinstance(exchange, Exchange) and self._failures.has_succeeded
+        most_seconds = self.absences.step_timeout if is_watched else math.inf
+        self.last_batch.limit(most_seconds, lambda: exchange.ring.is_in_a_live_ring())
         if is_held:
             exchange.begin(None)
             return {}
@@ -164,7 +168,7 @@ class Machine:
         if changed := self.checks.changed_by_work():
             note.details["changed"] = changed
         elif note.flags & Flag.PLAYED or "scores" in note.details:
-            self._checked.add(kind)
+            self._checked.add(course.work)
         return exact
 
     def apply(
@@ -188,16 +192,21 @@ class Machine:
             self.tasks.judge_absences(notes, ledger)
         if counts:
             self._count(exchange, outcome, notes)
+        self._failures.forget_seats(lost)
         ledger.seat(crew, notes.names, notes.taken())
+        if course.signalled and not course.is_pausing:  # They read no more, and will soon leave.
+            ledger.present &= ~ledger.flags_of(course.signalled)
         if restarted:
-            ledger.pass_on(restarted)
+            ledger.pass_on(restarted, self._failures.proven)
         if not course.agenda and self._listed_in != ledger.epoch:
             self._listed_in = ledger.epoch
             ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
         may_list = not (course.agenda or course.stopped_under)
-        ledger.deal(course.step, vacated=vacated, may_list=may_list)
+        feared = set() if course.agenda else self._failures.feared(self.recipe.catalogue.name)
+        proven = self._failures.proven
+        ledger.deal(course.step, vacated=vacated, may_list=may_list, feared=feared, proven=proven)
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -214,6 +223,7 @@ class Machine:
                 seat in were_away
                 or seat in leavers
                 or not (batches := self.training.next_batches(seat))
+                or self._failures.must_prove(seat, catalogue.name, batches)
             ):
                 continue
             if seat in new or (seat in lost and ledger.present[ledger.seats_of([seat])]):
@@ -238,7 +248,7 @@ class Machine:
             if (step, course.step) == (0, 1):
                 self.state.check()
             if ledger.epoch > epoch and (course.lacks_weight or not course.step):
-                self._failures.check_end()
+                self._failures.check_end(self.recipe.catalogue.name)
                 raise JobError(
                     "a whole epoch has passed with no weight. Either the data yields no batch, or "
                     "loss() gives every batch the weight 0"
@@ -251,7 +261,7 @@ class Machine:
             self.state.check_sharing()
         self._check_parameters()
         if self.is_done and not course.step:
-            self._failures.check_end()
+            self._failures.check_end(self.recipe.catalogue.name)
 
     def _run_tasks(self) -> None:
         """Each epoch has its own, though a stream may complete several epochs in one round."""
@@ -309,6 +319,7 @@ class Machine:
         course.may_rewind, course.accepts_order = is_accepted and course.accepts_order, is_accepted
         self.tasks.resume()
         self.absences.resume()
+        self._failures.resume()
         course.is_pausing, course.signalled = False, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None

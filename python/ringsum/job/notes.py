@@ -30,7 +30,7 @@ from ringsum.job.order import CHECKSUM_BITS
 from ringsum.job.pace import SECONDS, mark_of
 from ringsum.job.seeds import Integers, number_of
 
-_BY_SEAT = "failed", "slow"
+_BY_SEAT = "failed", "slow", "proven"
 
 
 class Flag(enum.IntFlag):

@@ -15,7 +15,7 @@ from ringsum.job.buffers import Buffers
 from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, Unready
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.failures import Failures, trying
+from ringsum.job.failures import PROVEN, Failures, trying
 from ringsum.job.ledger import Ledger
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
@@ -53,7 +53,7 @@ class Tasks:
         # This worker's own progress. What it has scored is offered until a round has counted it.
         self._occasion: tuple[str, int, int] | None = None
         self._scored: dict[int, _Totals] = {}
-        self._begun: dict[int, Iterator[None]] = {}
+        self._begun: dict[int, Iterator[bool]] = {}
 
     def state_dict(self) -> dict[str, Any]:
         results = json.dumps(list(self._results.items()))
@@ -82,11 +82,15 @@ class Tasks:
         try:
             if not self._scored:
                 with self._modes.evaluating():
-                    self._score(catalogue, loaders[name], self._share(worker, catalogue, ledger))
+                    units = self._share(worker, catalogue, ledger)
+                    for _ in self._score(worker, loaders[name], units):
+                        note.details[PROVEN] = True
         except BatchFailed as failed:
             del self._begun[failed.batch.unit]
             if not isinstance(failed, Unready):
                 note.details["failed"] = self._failures.report(worker, catalogue, failed)
+            elif failed.why == PROVEN:
+                note.details[PROVEN] = True
         room = NOTES_BYTES // 2 // max(1, len(ledger.seats))
         for unit, totals in self._scored.items():
             if (size := len(json.dumps(totals))) > NOTES_BYTES // 2:
@@ -96,7 +100,7 @@ class Tasks:
                 break
 
     def _share(self, worker: str, catalogue: Catalogue, ledger: Ledger) -> list[int]:
-        """A unit stays its seat's, unless that worker is late or has failed on it.
+        """A unit stays its seat's, unless that is late. After a failure it goes to a proven seat.
 
         After a death, a worker has only one unit in a round, so that the next death can be blamed.
         """
@@ -106,10 +110,13 @@ class Tasks:
         seats, is_present = ledger.seats[::stride], ledger.present[::stride]
         present = list(compress(seats, is_present))
         back = ledger.processes // stride if len(present) > ledger.processes else 1
+        proven = self._failures.proven
 
         def owner(unit: int) -> str:
             if unit in suspects and suspects[unit] in present:
-                return present[present.index(suspects[unit]) - back]
+                first = present.index(suspects[unit])
+                before = (present[first - at] for at in range(back, len(present) - back + 1))
+                return next((s for s in before if s in proven), None) or present[first - back]
             seat = unit % len(seats)
             return seats[seat] if is_present[seat] else present[unit % len(present)]
 
@@ -118,39 +125,42 @@ class Tasks:
             : 1 if victims else None
         ]
 
-    def _score(self, catalogue: Catalogue, loaders: Loaders, units: list[int]) -> None:
+    def _score(self, worker: str, loaders: Loaders, units: list[int]) -> Iterator[None]:
+        """Yields after each batch that it has scored, until the round's time is up."""
         deadline = time.monotonic() + _SECONDS_A_ROUND
         units.sort(key=lambda unit: unit not in self._begun)
         for at, unit in enumerate(units, 1):
             if unit not in self._begun:
-                after = units[at : at + 2 * catalogue.data.num_workers]
-                self._begun[unit] = self._scoring(catalogue, loaders, unit, after)
-            for _ in self._begun[unit]:
+                after = units[at : at + 2 * loaders.catalogue.data.num_workers]
+                self._begun[unit] = self._scoring(worker, loaders, unit, after)
+            for has_scored in self._begun[unit]:
+                if has_scored:
+                    yield
                 if time.monotonic() > deadline:
                     return
             del self._begun[unit]
-            if time.monotonic() > deadline:
-                return
 
     def _scoring(
-        self, catalogue: Catalogue, loaders: Loaders, unit: int, after: list[int]
-    ) -> Iterator[None]:
-        """Scores one unit, and yields between its batches."""
-        totals, known = _Totals(), Checksums()
+        self, worker: str, loaders: Loaders, unit: int, after: list[int]
+    ) -> Iterator[bool]:
+        """Scores one unit, and yields after each of its batches: whether that was there."""
+        catalogue, totals, known = loaders.catalogue, _Totals(), Checksums()
         later = [BatchId(0, each, 0) for each in after]
         for position in count():
             batch = BatchId(0, unit, position)
             following = [] if catalogue.data.is_indexed else [BatchId(0, unit, position + 1)]
             loaders.hold([batch, *later], [batch, *following, *later])
-            read = self._failures.read(loaders, batch)
+            read = self._failures.read(worker, loaders, batch, partial(self._score_one, catalogue))
             check_order(catalogue, known, batch, read.checksums)
             if read.pickled is not None:
                 with self._failures.last_batch.at(catalogue, batch):
                     _add(totals, self._score_one(catalogue, batch, read))
+                self._failures.note_own_success(batch, read)
             if read.is_last:
-                break
-            yield
-        self._scored[unit] = totals
+                self._scored[unit] = totals
+            yield read.pickled is not None
+            if read.is_last:
+                return
 
     def _score_one(self, catalogue: Catalogue, batch: BatchId, read: Read) -> _Totals:
         score, self.batch = self._tasks[name := catalogue.name].score, batch
@@ -159,12 +169,10 @@ class Tasks:
             with trying(batch), torch.no_grad():
                 values = read.batch()
                 seed_everything(self._seed, name, *batch)
-                scores = _as_json(name, score(values))
+                return _finite(batch, _as_json(name, score(values)))
         finally:
             self.batch = None
             self._buffers.put_back()
-        self._failures.note_own_success(name, partial(self._score_one, catalogue, batch, read))
-        return scores
 
     # ---- Apply
 
@@ -188,7 +196,10 @@ class Tasks:
         self._away = {name: unit for name, unit in self._away.items() if name not in heard}
         for name in compress(ledger.seats[workers], ledger.present[workers]):
             if name not in heard and (share := self._share(name, catalogue, ledger)):
-                self._away[name] = share[0]
+                if self._failures.must_prove(name, catalogue.name, [BatchId(0, share[0], 0)]):
+                    self._away.pop(name, None)
+                else:
+                    self._away[name] = share[0]
         for name in sorted(new.keys() & self._away.keys()):
             self._failures.judge_lost(catalogue, name, [BatchId(0, self._away.pop(name), 0)])
 
@@ -198,12 +209,14 @@ class Tasks:
         scores = [each for many in notes.details("scores").values() for each in many]
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
+        failed, proven = notes.by_seat("failed"), notes.by_seat(PROVEN)
+        self._failures.prove(proven)
         self._failures.judge(
             catalogue,
-            notes.by_seat("failed"),
+            failed,
             ledger,
             has_good_ones=any(totals for _, totals in scores),
-            is_proven=any(self._results.values()),
+            is_waiting=bool(proven.keys() - failed.keys()),
         )
 
     def run_those_ready(self) -> None:
@@ -215,7 +228,9 @@ class Tasks:
                 arguments.append(totals := self._totals())
                 task.catalogue.forget(0)
                 self._away = {}
-                self._failures.end_evaluation(name, has_good_ones=bool(totals))
+                if not totals:
+                    self._failures.check_end(name)
+                self._failures.forget(name)
                 self._log.add(**{name: totals})
             del agenda[0]
             if task.then:
@@ -256,6 +271,15 @@ def _as_json(name: str, scores: Any) -> _Totals:
             f"the score of {name} must return a dict of numbers or tensors, which are added up, "
             f"and of lists of strings or numbers, which are joined. It returned {scores!r:.200}"
         ) from None
+
+
+def _finite(batch: BatchId, scores: _Totals) -> _Totals:
+    """Of those that are added up. A list may hold what it likes."""
+    for key, value in scores.items():
+        summed = value["array"] if isinstance(value, dict) else value
+        if not isinstance(value, list) and not np.isfinite(np.array(summed, float)).all():
+            raise BatchFailed(batch, f"its score {key!r} is {summed!s:.200}")
+    return scores
 
 
 def _add(totals: _Totals, scores: _Totals) -> None:

@@ -24,7 +24,7 @@ from ringsum.job.order import Reordered
 from ringsum.job.replica.draws import drawing_whole
 from ringsum.job.replica.teams import Teams
 from ringsum.job.tasks import Tasks
-from ringsum.job.training import Training, are_finite, marks_of_gradients
+from ringsum.job.training import Training, are_finite, marks_of_gradients, total_of
 from ringsum.replicas import fsdp
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.shards import is_dtensor
@@ -234,14 +234,14 @@ class ShardedTraining(Training):
         return batches or own
 
     def _repeat(self, batch: BatchId, read: Read) -> None:
-        self._repeat_together(self._agree({batch: read}, is_repeat=True))
+        total_of(self._repeat_together(self._agree({batch: read}, is_repeat=True)))
 
-    def _repeat_together(self, batches: _Batches | None) -> None:
+    def _repeat_together(self, batches: _Batches | None) -> dict[BatchId, Tensor]:
         self._is_repeating = True
         try:
             self._begin_sums()
-            for batch, read in (batches or {}).items():
-                self._backward(batch, read, 1.0, 0.0, None)
+            reads = (batches or {}).items()
+            return {each: self._backward(each, read, 1.0, 0.0, None)[0] for each, read in reads}
         finally:
             self._is_repeating = False
 

@@ -168,7 +168,7 @@ def test_items_may_be_augmented_in_another_way_on_each_machine_and_in_each_launc
     assert launch(variant(Script, data=data, steps=4), 2).ends().result()["step"] == 4
 
 
-def test_a_later_launch_may_score_other_items(launch):
+def test_a_later_launch_may_score_other_items_once_that_is_accepted(launch):
     def scoring(value, steps):
         def add_tasks(self):
             valid = named(lambda _: value)
@@ -177,7 +177,7 @@ def test_a_later_launch_may_score_other_items(launch):
         return variant(Script, add_tasks=add_tasks, steps=steps)
 
     launch(scoring(1, 2), 2).ends()
-    crew = launch(scoring(2, 4), 2).ends()
+    crew = launch(scoring(2, 4), 2, RINGSUM_ACCEPT="data.valid").ends()
     assert [e["valid"]["sum"] for e in crew.events("log") if "valid" in e] == [ITEMS, 2 * ITEMS]
 
 

@@ -19,6 +19,7 @@ from ringsum.job.data import (
     as_list,
     digest_of,
     exceptions,
+    plain,
     versioned,
 )
 from ringsum.job.errors import JobError, exiting_if_broken, whole
@@ -97,7 +98,7 @@ class Batches(Data):
                 "cost= takes a function of (items, longest, total), and needs durations="
             )
         self._costs = None if durations is None else Costs(dataset, durations, cost)
-        self._left_out = frozenset(as_list("leave_out", leave_out))
+        self._left_out = frozenset(map(plain, as_list("leave_out", leave_out)))
         if isinstance(dataset, Mapping) or not callable(size) or isinstance(size, _Buckets):
             indices = dataset.keys() if isinstance(dataset, Mapping) else range(len(dataset))
             if unknown := [at for at in self._left_out if at not in indices]:
@@ -172,8 +173,10 @@ class Batches(Data):
 
     def _read(self, indices: Any) -> Iterator[Any]:
         indices = indices.tolist() if hasattr(indices, "tolist") else list(indices)
-        if self._left_out and not (indices := [at for at in indices if at not in self._left_out]):
-            return
+        if left_out := self._left_out:
+            indices = [at for at in indices if plain(at) not in left_out]
+            if not indices:
+                return
         if read_many := getattr(self._dataset, "__getitems__", None):
             yield self._collate(read_many(indices))
         else:

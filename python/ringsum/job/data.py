@@ -269,4 +269,5 @@ def _own(unit: Any) -> Any:
 
 
 def plain(index: Any) -> Any:
-    return index.item() if isinstance(index, np.generic | torch.Tensor) else index
+    is_number = isinstance(index, np.generic | torch.Tensor) and not index.shape
+    return index.item() if is_number else index

@@ -68,7 +68,8 @@ class Machine:
         self.ledger = self.training.ledger
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
-        self._manifest = Manifest(recipe.catalogue.data, recipe.accept)
+        scored = {name: it.catalogue.data for name, it in recipe.tasks.items() if it.catalogue}
+        self._manifest = Manifest(recipe.catalogue.data, recipe.accept, scored)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         self._owed: dict[str, Any] = {}
@@ -232,7 +233,7 @@ class Machine:
                 absences.away[seat] = [*map(tuple, batches)]
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
-        course, ledger = self.course, self.ledger
+        course, ledger, self.tasks.awaits_save = self.course, self.ledger, False
         reordered = notes.details("reordered")
         if reordered and (course.agenda or not course.may_rewind):
             raise JobError("on {}, {}".format(*min(reordered.items())))

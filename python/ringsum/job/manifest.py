@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from ringsum.job.contents import differ_by_rounding
-from ringsum.job.data import Data
+from ringsum.job.data import Data, digest_of
 from ringsum.job.errors import JobError
 
 logger = logging.getLogger("ringsum")
@@ -20,12 +20,18 @@ _NAME = "data.values"
 
 
 class Manifest:
-    def __init__(self, data: Data, accept: Sequence[str]) -> None:
+    def __init__(
+        self, data: Data, accept: Sequence[str], scored: Mapping[str, Data] | None = None
+    ) -> None:
+        """`scored` is the data of each evaluation."""
+        self._accept = {*accept}
         self._is_accepted = bool({"data", _NAME}.intersection(accept))
         source = data.sources[0]
         self._ours: dict[str, Any] = {"ids": source.ids} if source.ids else {}
         if (contents := source.contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
+        firsts = {name: each.sources[0] for name, each in (scored or {}).items()}
+        self._ours["scored"] = {name: digest_of([it.facts, it.ids]) for name, it in firsts.items()}
         self._jobs = self._launch = self._ours
         """That of the state, and the one before the last load."""
 
@@ -50,6 +56,14 @@ class Manifest:
     def resume(self) -> bool:
         """From now on the job's items are this launch's. Returns whether they are other items."""
         saved, self._jobs = self._jobs, self._launch
+        for name, digest in self._launch["scored"].items():
+            is_accepted = not self._accept.isdisjoint(["data", f"data.{name}"])
+            if saved.get("scored", {}).get(name, digest) != digest and not is_accepted:
+                raise JobError(
+                    f"the data of {name} has other items, or another version, than at the "
+                    "checkpoint, so its scores cannot be compared with a best one in the state. "
+                    f"To go on all the same, set RINGSUM_ACCEPT=data.{name}"
+                )
         return _differ(self._launch, saved)
 
 

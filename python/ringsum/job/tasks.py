@@ -24,6 +24,8 @@ from ringsum.job.notes import Note, Notes
 from ringsum.job.order import Checksums, check_order
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import seed_everything
+from ringsum.torch import private
+from ringsum.torch.tensor_bytes import checksum
 
 _SECONDS_A_ROUND = 3.0
 """A worker scores for about this long and then reports, so as not to hold up signals and saves."""
@@ -54,6 +56,11 @@ class Tasks:
         self._occasion: tuple[str, int, int] | None = None
         self._scored: dict[int, _Totals] = {}
         self._begun: dict[int, Iterator[bool]] = {}
+        self._parameters = recipe.parameters
+        self.awaits_save = False
+        """The round at hand has asked for a tagged save, so later tasks wait for another round."""
+        self._tagged: list[tuple[str, list[int]]] | None = None
+        """While a task runs: each tag that it has saved, with the weights' checksums then."""
 
     def state_dict(self) -> dict[str, Any]:
         results = json.dumps(list(self._results.items()))
@@ -74,8 +81,8 @@ class Tasks:
     # ---- Work
 
     def work(self, worker: str, ledger: Ledger, loaders: Mapping[str, Loaders], note: Note) -> None:
-        catalogue = self._tasks[name := self._course.agenda[0]].catalogue
-        assert catalogue
+        if not (catalogue := self._tasks[name := self._course.agenda[0]].catalogue):
+            return
         if self._occasion != (occasion := (name, self._course.step, ledger.epoch)):
             self._occasion, self._scored, self._begun = occasion, {}, {}
         self._scored = {k: v for k, v in self._scored.items() if k not in self._results}
@@ -189,8 +196,7 @@ class Tasks:
     def judge_absences(self, notes: Notes, ledger: Ledger) -> None:
         """Only its restart shows that a silent worker had died, and was not merely slow."""
         catalogue, new = self._tasks[self._course.agenda[0]].catalogue, notes.details("new")
-        assert catalogue
-        if not catalogue.data.is_indexed:
+        if not (catalogue and catalogue.data.is_indexed):
             return  # No round tells how far a worker had come in its shard.
         heard, workers = {*notes.names} - {*new}, slice(None, None, ledger.processes)
         self._away = {name: unit for name, unit in self._away.items() if name not in heard}
@@ -204,8 +210,8 @@ class Tasks:
             self._failures.judge_lost(catalogue, name, [BatchId(0, self._away.pop(name), 0)])
 
     def collect(self, notes: Notes, ledger: Ledger) -> None:
-        catalogue = self._tasks[self._course.agenda[0]].catalogue
-        assert catalogue
+        if not (catalogue := self._tasks[self._course.agenda[0]].catalogue):
+            return
         scores = [each for many in notes.details("scores").values() for each in many]
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
@@ -220,7 +226,7 @@ class Tasks:
         )
 
     def run_those_ready(self) -> None:
-        while agenda := self._course.agenda:
+        while (agenda := self._course.agenda) and not self.awaits_save:
             task, arguments = self._tasks[name := agenda[0]], []
             if task.catalogue:
                 if len(self._results) < task.catalogue.count(0, 0):
@@ -238,8 +244,28 @@ class Tasks:
 
     def _run(self, name: str, then: Callable[[], object]) -> None:
         seed_everything(self._seed, "task", name, self._course.step)
-        with blaming(f"the task {name}, at step {self._course.step},"):
-            then()
+        self._tagged = tagged = list[tuple[str, list[int]]]()
+        try:
+            with blaming(f"the task {name}, at step {self._course.step},"):
+                then()
+        finally:
+            self._tagged = None
+        if tagged and tagged[0][1] != self._checksums():
+            raise JobError(
+                f"the task {name} changes the weights after job.save({tagged[0][0]!r}), and a "
+                "checkpoint has the state at a task's end. Move those lines into a task of their "
+                "own, and add that after this one with job.every(). It then waits for the save"
+            )
+
+    def note_save(self, tag: str) -> None:
+        """The tag is to stand for the weights as they are when `update` or this task ends."""
+        self.awaits_save = True
+        if self._tagged is not None:
+            self._tagged.append((tag, self._checksums()))
+
+    def _checksums(self) -> list[int]:
+        shards = filter(torch.numel, map(private.local, self._parameters.values()))
+        return [int(checksum(each)) for each in shards]
 
     def _totals(self) -> dict[str, Any]:
         """In the data's order, so that they do not depend on who scored what."""

@@ -17,7 +17,7 @@ import math
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
@@ -275,10 +275,13 @@ class Failures:
                 self._drop(catalogue, batch, why, is_unreadable=is_unreadable)
         _keep_the_newest(self._victims)
 
-    def acquit(self, catalogue: Catalogue, batches: Iterable[BatchId]) -> None:
-        """A worker has outlived them."""
-        for batch in batches:
-            self._victims.pop((catalogue.name, *batch), None)
+    def acquit(self, catalogue: Catalogue, batches: Iterable[Sequence[int]]) -> None:
+        """A worker has done them. They are read only if some batch is under suspicion."""
+        if self._suspects or self._victims:
+            keys = {(catalogue.name, *batch) for batch in batches}
+            for table in self._suspects, self._victims, self._unread_for, self._unread_at:
+                for key in table.keys() & keys:
+                    del table[key]
 
     def nearly_condemned(
         self, catalogue: Catalogue, away: Mapping[str, list[tuple[int, ...]]]

@@ -80,7 +80,7 @@ class LastBatch:
             is_hung = looks * _SECONDS_BETWEEN_LOOKS > self._most_seconds
             if at and is_hung and not self._is_awaited():
                 logger.error(
-                    "%s has hung for %g s on %s, and its ring no longer waits for it, so it exits",
+                    "%s has hung for %g s on %s, and its ring does not wait for it, so it exits",
                     *(seat, self._most_seconds, at[0].describe(at[1])),
                 )
                 os._exit(1)

@@ -90,6 +90,7 @@ class Ledger:
         self.quotas = _core.Quotas(self._lanes or None, draws, size, has_deadline)
         self._shape = len(sources), self.quotas.slots, _POSITIONS + turns
 
+        self._set_seats([])
         self.present: Flags = np.zeros(0, bool)
         """For each seat, whether the last round heard from it."""
         self.epoch = 0
@@ -123,14 +124,15 @@ class Ledger:
         """Their cards go to no other worker in this round's deal."""
         self._favoured: set[str] = set()
         """The seats that this round has passed a hand to, which are to play it next."""
-        self._set_seats([])
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
         self._workers = seats[:: self._seats_each]
         self._crew = frozenset(self._workers)
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
-        more = _DRAWS_APART * np.arange(len(self._drawn), len(seats))
+
+    def _number_new_hands(self, first: int = 0) -> None:
+        more = first + _DRAWS_APART * np.arange(len(self._drawn), len(self.seats))
         self._drawn = np.concatenate([self._drawn, more])
 
     def state_dict(self) -> dict[str, Any]:
@@ -139,11 +141,11 @@ class Ledger:
         return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._early = None
+        self._early, self._drawn = None, self._drawn[:0]
         vars(self).update({k: v for k, v in state.items() if k not in ("items", "places")})
         self._catalogue.items, self._catalogue.places = state.get("items"), state.get("places", {})
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
-        self._depths = np.array(self._depths)
+        self._drawn, self._depths = np.array(self._drawn), np.array(self._depths)
         self._set_seats(self.seats)
         self._shape = self._shape[0], self.hands.shape[2], self._shape[2]
 
@@ -157,7 +159,7 @@ class Ledger:
         """Before `resume`: the checkpoint is of a script with another number of losses."""
         return bool(self.pool.shape[-1] != self._shape[-1])
 
-    def resume(self, *, has_new_data: bool, has_tasks_due: bool = False) -> None:
+    def resume(self, *, has_new_data: bool, has_tasks_due: bool = False, step: int = 0) -> None:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
         if self._seats_each != self.processes:
             self._give_back(self.hands)
@@ -165,6 +167,7 @@ class Ledger:
             self._set_seats([])
             self.hands, self.present = self.hands[:0], self.present[:0]
         self.quotas.resume(len(self.seats))
+        self._number_new_hands(step * self.quotas.draws)  # Earlier releases drew by the step.
         if has_new_data:
             self._depths = np.zeros(self._shape[0], np.int64)
         if self.quotas.is_fixed:
@@ -407,6 +410,7 @@ class Ledger:
             empty = np.full((len(come), *self._shape), _NONE)
             self.hands = np.ascontiguousarray(np.concatenate([self.hands[stays], empty]))
             self._set_seats(self.names_of(name for name in workers if name in names) + come)
+            self._number_new_hands()
         self.present = np.zeros(len(self.seats), bool)
         self.present[seats := self.all_seats_of(present)] = True
         self._taken = np.zeros(len(self.seats), np.int64)
@@ -466,12 +470,18 @@ class Ledger:
         if self._shape[0] == 1:  # The sources of a mix never run out.
             _core.tidy_hands(self.hands, self._lanes)
             self._share_the_last(self.hands[:, 0])
-        if feared and not proven.isdisjoint(present := [*compress(self.seats, self.present)]):
-            unproven = (name for name in present if name not in proven)
-            if names := [name for name in unproven if not feared.isdisjoint(self.held(name))]:
-                self.pass_on(names, proven)
+        if feared:
+            self._pass_on_the_feared(feared, proven)
         favoured, self._favoured = self.seats_of(self._favoured & self._seat_of.keys()), set()
         self.quotas.share_out(self.hands, self.present, step, sorted(favoured.tolist()))
+
+    def _pass_on_the_feared(self, feared: Set[BatchId], proven: Set[str]) -> None:
+        """A seat that has just been passed a hand keeps it, or two hands might swap for ever."""
+        present = [*compress(self.seats, self.present)]
+        free = {name for name in present if name in proven} - self._favoured
+        unproven = (name for name in present if free and name not in proven)
+        if names := [name for name in unproven if not feared.isdisjoint(self.held(name))]:
+            self.pass_on(names[: len(free)], free)
 
     def _fit_depths(self) -> int:
         """Returns how many slots a hand needs."""

@@ -144,7 +144,8 @@ class Machine:
         # A replica's processes watch each other, and a first batch may be compiled at length.
         is_watched = isinstance(exchange, Exchange) and self._failures.has_succeeded
         most_seconds = self.absences.step_timeout if is_watched else math.inf
-        self.last_batch.limit(most_seconds, lambda: exchange.ring.is_in_a_live_ring())
+        ring = exchange.ring
+        self.last_batch.limit(most_seconds, lambda: ring.is_in_a_live_ring() and not ring.behind)
         if is_held:
             exchange.begin(None)
             return {}
@@ -312,7 +313,9 @@ class Machine:
         self._skip(start.skip_batches)
         if not (has_new_data or self.ledger.has_other_turns):
             self.ledger.skip_indexed()
-        self.ledger.resume(has_new_data=has_new_data, has_tasks_due=bool(course.agenda))
+        self.ledger.resume(
+            has_new_data=has_new_data, has_tasks_due=bool(course.agenda), step=course.step
+        )
         is_accepted = SHARD_ORDER in start.accepted
         if is_accepted and not course.accepts_order:
             self._rewind_shards()

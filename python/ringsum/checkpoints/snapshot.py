@@ -15,6 +15,9 @@ from ringsum.core.storage import Bucket, Storage
 _THREADS = 4
 _SMALL_BYTES = 64 << 20
 """So small a state is hashed sooner than overlapping that with work is worth."""
+_COPIED_BYTES = 16 << 20
+"""Of the tensors that are no weights, the smallest are copied whole, up to so much in all. The
+files that hold any other are taken before work goes on."""
 
 
 class Snapshot:
@@ -45,7 +48,15 @@ class Snapshot:
             Spec(t.name, t.dtype, t.shape, t.is_weight, t.aliases, bool(blocks), blocks)
             for t, blocks in zip(tensors, saved, strict=True)
         ]
-        self._buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
+        self._buffers = [each.buffer for each in tensors]
+        changing, room = (
+            {at for at, each in enumerate(tensors) if not each.is_weight},
+            _COPIED_BYTES,
+        )
+        for at in sorted(changing, key=lambda at: tensors[at].buffer.nbytes):
+            if (room := room - tensors[at].buffer.nbytes) >= 0:
+                self._buffers[at] = _copy(tensors[at].buffer)
+                changing.remove(at)
         self._layout = Layout.for_writers(header, specs, writers, processes)
         owners = self._layout.owners
         self._hashed = [number for number, owner in enumerate(owners) if owner in (None, rank)]
@@ -61,13 +72,21 @@ class Snapshot:
         self._held: dict[int, Bytes] = {}
         self._at_rest: dict[int, str] = {}
         self.is_spoilt = False
+        self.is_given_up = False
+        """Its save is over, so `store` begins no further file."""
         wait |= sum(buffer.nbytes for buffer in self._buffers) < _SMALL_BYTES
         exposed = [
             number
             for number, pieces in enumerate(self._layout.pieces)
             if number in self._to_hold and any(tensors[p.tensor].is_exposed for p in pieces)
         ]
-        background.for_each(self._hash_at_rest, [] if wait else exposed, _THREADS)
+        at_once = [
+            n for n in self._hashed if any(p.tensor in changing for p in self._layout.pieces[n])
+        ]
+        background.for_each(self._take_file, at_once, _THREADS)
+        self._hashed = sorted({*self._hashed}.difference(at_once))
+        exposed = [] if wait else sorted({*exposed}.difference(at_once))
+        background.for_each(self._hash_at_rest, exposed, _THREADS)
         self._is_awaited = wait
         self.digest = background.start(self._take)
         """Of the whole state. The weights must not be updated until it is done."""
@@ -85,7 +104,8 @@ class Snapshot:
         missing = []
 
         def store(file: File) -> None:
-            if not self.is_spoilt and storage.stat(file.path(checkpoint)) is None:
+            is_wanted = not (self.is_spoilt or self.is_given_up)
+            if is_wanted and storage.stat(file.path(checkpoint)) is None:
                 self._layout.check_finite(file.number, self._held[file.number])
                 storage.create(file.path(checkpoint), self._held[file.number].data)
                 missing.append(file)
@@ -97,29 +117,29 @@ class Snapshot:
         return bool(missing)
 
     def _take(self) -> str:
-        def take(number: int) -> None:
-            size = len(self._layout.head(number)) + self._layout.payload(number)
-            content: Iterable[Bytes] = self._parts(number)
-            if number in self._to_hold:
-                self._held[number] = _joined(content, self._pool.take(size))
-                content = [self._held[number]]
-            self.files.append(file := File(number, size, digest_of(content)))
-            if self._at_rest.get(number, file.digest) != file.digest:
-                self.is_spoilt = True
-
         def take_beside_work(number: int) -> None:
             if self._is_awaited:
                 left.append(number)
             else:
-                take(number)
+                self._take_file(number)
 
         left: list[int] = []
         background.for_each(take_beside_work, self._hashed, _threads_beside_work())
-        background.for_each(take, left, _THREADS)
+        background.for_each(self._take_file, left, _THREADS)
         self._buffers.clear()
         self._pool.trim()
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)
+
+    def _take_file(self, number: int) -> None:
+        size = len(self._layout.head(number)) + self._layout.payload(number)
+        content: Iterable[Bytes] = self._parts(number)
+        if number in self._to_hold:
+            self._held[number] = _joined(content, self._pool.take(size))
+            content = [self._held[number]]
+        self.files.append(file := File(number, size, digest_of(content)))
+        if self._at_rest.get(number, file.digest) != file.digest:
+            self.is_spoilt = True
 
     def _hash_at_rest(self, number: int) -> None:
         self._at_rest[number] = digest_of(self._parts(number))

@@ -55,7 +55,7 @@ class Tensor:
     buffer: Buffer
     is_weight: bool = False
     """It must be finite, and does not change between `begin` and the next `apply`, so it is read
-    in the background. Any other tensor is copied inside `begin`."""
+    in the background. Any other tensor is read inside `begin`."""
     aliases: tuple[str, ...] = ()
     """Its other names, if it is tied."""
     is_exposed: bool = False

@@ -6,6 +6,8 @@ import json
 import logging
 import threading
 import time
+from concurrent import futures
+from contextlib import contextmanager, nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -186,6 +188,40 @@ class Run:
             self.begin(step, tag)
             self.confirm(step)
         return self
+
+    def refuse(self, step, ranks):
+        """The ring refuses those workers a round. Returns whether any of them is still saving."""
+        names = [self[rank].name for rank in ranks]
+
+        def tend(name):
+            save = self.workers[name].checkpoints.save_as_a_survivor
+            return save(step, lambda: nullcontext({"epoch": 1}), lambda: names)
+
+        with futures.ThreadPoolExecutor(len(names)) as threads:
+            return any([*threads.map(tend, names)])
+
+    def survive(self, step, ranks, tag=None):
+        for worker in self:
+            worker.set_step(step)
+            if tag:
+                worker.checkpoints.want(tag)
+        while self.refuse(step, ranks):
+            pass
+        return self
+
+    def settle(self):
+        """Waits for what its workers are removing."""
+        futures.wait([each for worker in self for each in worker.checkpoints._member.tidying])
+        return self
+
+    @contextmanager
+    def frozen(self):
+        """As the folder sees it: its lease lapses."""
+        for worker in self:
+            worker.mount.fail(errno.EIO, lambda verb, name: "leases" in name)
+        yield
+        for worker in self:
+            worker.mount.heal()
 
     def close(self):
         for worker in self:

@@ -87,13 +87,13 @@ class Checkpoints:
             keep=keep,
             keep_older=keep_older,
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
+            overdue=_seconds(overdue, "RINGSUM_SAVE_OVERDUE", 900.0),
             carrier_size=carrier_size(nbytes, summed),
             ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
             replica=replica,
         )
         self.shapes = {CARRIER: (self._member.carrier_size,)}
         """Add these to the ring's shapes, and name them in its `exact`."""
-        self._overdue = _seconds(overdue, "RINGSUM_SAVE_OVERDUE", 900.0)
         self._stage: Stage | None = Gathering(self._member)
         self._crew: frozenset[str] = frozenset()
         self._ring: Ring | None = None
@@ -101,8 +101,8 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
-        self._has_survived = False
-        """It has done its part in a survivors' save since the last round."""
+        self._survivors_save: SurvivorsSave | None = None
+        """Of the state since the last round."""
         if self._member.leads and not restarts.expects_a_folder():
             background.start(self.folder.mark)
 
@@ -142,7 +142,7 @@ class Checkpoints:
         member = self._member
         if not member.ledger.failures or member.waited < 3 * member.deadline:
             return ""
-        return f"{self._delay(member.waited)}. It keeps trying, and fails at {self._overdue:g} s"
+        return f"{self._delay(member.waited)}. It keeps trying, and fails at {member.overdue:g} s"
 
     @property
     def holds_training(self) -> bool:
@@ -201,20 +201,22 @@ class Checkpoints:
 
     def save_as_a_survivor(
         self, step: int, saving: Saving, survivors: Callable[[], list[str] | None]
-    ) -> None:
-        """Call it when the ring has refused a round, with the state as the last one left it.
+    ) -> bool:
+        """Call it each time that the ring refuses a round, with the state as the last one left it.
 
         If too few workers are left to go on, they save that state for the next launch to resume
-        from. This then waits for the storage, for up to two minutes.
+        from. Returns whether that is still under way, in the background.
         """
         member, ledger, stage = self._member, self._member.ledger, self._stage
-        if not self.is_ready or self._has_survived:
-            return
-        tags = stage.save["tags"] if isinstance(stage, Writing | Confirming) else []
-        name = name_of(step, ledger.claim, ledger.serial + 1)
-        checkpoint = Checkpoint(name, step, tuple(sorted({*tags, *self.wanted_tags})), {}, 0)
-        save = SurvivorsSave(member, checkpoint, len(self._crew), saving)
-        self._has_survived = save.run(survivors)
+        if not self.is_ready:
+            return False
+        if not self._survivors_save:
+            tags = stage.save["tags"] if isinstance(stage, Writing | Confirming) else []
+            # A tagged save has held training, so once it is confirmed this one adds nothing.
+            name = name_of(step, ledger.claim, ledger.serial + (not tags), ledger.rounds)
+            checkpoint = Checkpoint(name, step, tuple(sorted({*tags, *self.wanted_tags})), {}, 0)
+            self._survivors_save = SurvivorsSave(member, checkpoint, len(self._crew))
+        return self._survivors_save.tend(saving, survivors() or [])
 
     def parts(self) -> dict[str, Array]:
         """The tensors to add to the next round. There are none but during a resume."""
@@ -227,7 +229,7 @@ class Checkpoints:
             if stage.rounds and self.holds_training and self._member.leads:
                 time.sleep(min((time.monotonic() - stage.since) / 4, _LONGEST_PAUSE))
         flags, body = stage.note() if stage else Note()
-        flags |= OVERDUE * (self._member.waited > self._overdue)
+        flags |= OVERDUE * (self._member.waited > self._member.overdue)
         if self._recovery and self._recovery.done() and not self._recovery.exception():
             flags |= WELL
         return bytes([self._member.ledger.turn % 256, flags]) + body if stage or flags else b""
@@ -249,7 +251,9 @@ class Checkpoints:
         member, ledger, news = self._member, self._member.ledger, News()
         if member.snapshot:
             member.snapshot.finish()
-        self._crew, turn, self._has_survived = frozenset(crew), ledger.turn % 256, False
+        self._stop_surviving()
+        self._crew, turn = frozenset(crew), ledger.turn % 256
+        ledger.rounds += 1
         heard = {
             name: Note(note[1], memoryview(note)[2:])
             for name, note in notes.items()
@@ -266,7 +270,7 @@ class Checkpoints:
             try:
                 if half_say(OVERDUE, heard, len(heard) + 1):
                     raise Unavailable(
-                        self._delay(self._overdue) + ". Mend the storage, and restart"
+                        self._delay(self._member.overdue) + ". Mend the storage, and restart"
                     )
                 self._enter(stage.apply(heard, self._crew, news))
             except (Refused, Unavailable):
@@ -281,10 +285,9 @@ class Checkpoints:
 
     def peek(self) -> tuple[Checkpoint | None, bool]:
         """The folder's newest checkpoint, and whether this same job saved it."""
-        self.folder.check_log(last := self.folder.log.last())
-        if not (newest := last.newest()):
+        if not (newest := (last := self.folder.checked_last()).newest()):
             return None, False
-        return newest, self.folder.log.read(newest.entry).identity == self._member.identity
+        return newest, self.folder.log.entry_of(newest, last).identity == self._member.identity
 
     def close(self, *, is_over: bool = False) -> None:
         """With `is_over`, the whole run has ended, so the next need not wait for its lease."""
@@ -294,6 +297,7 @@ class Checkpoints:
         if self._renewal:
             self._renewal.stop(release=is_over or self._has_failed)
         futures.wait(self._member.tidying, self._member.deadline)
+        self._stop_surviving()
         self._ring = self._renewal = self._member.snapshot = None
         self._member.pool = Pool()
 
@@ -309,6 +313,7 @@ class Checkpoints:
         member, state = self._member, deepcopy(state)
         if state["ledger"]["identity"] != member.ledger.identity:
             raise opening.differing_identity(member.name or "this worker")
+        self._stop_surviving()
         member.ledger, member.snapshot, member.waited = Ledger(**state["ledger"]), None, 0.0
         self._crew, self._stage = frozenset(state["crew"]), None
         if state["stage"]:
@@ -331,6 +336,11 @@ class Checkpoints:
         self._member.state.loaded()
         self.load_state_dict(self._incoming)
 
+    def _stop_surviving(self) -> None:
+        if self._survivors_save:
+            self._survivors_save.stop()
+        self._survivors_save = None
+
     def _enter(self, stage: Stage | None) -> None:
         self._member.ledger.turn += stage is not self._stage
         self._stage = stage
@@ -349,12 +359,14 @@ class Checkpoints:
         """One long round, as when the whole job is frozen, does not make a save overdue."""
         member, before, self._applied_at = self._member, self._applied_at, time.monotonic()
         if self._stage:
-            gap = self._overdue / _WARNINGS
+            gap = self._member.overdue / _WARNINGS
             warnings = member.waited // gap
             member.waited += min(self._applied_at - before, gap / _WARNINGS)
             if member.leads and member.waited // gap > warnings:
                 delay = self._delay(member.waited)
-                logger.warning("%s: %s. The job fails at %g s", member.name, delay, self._overdue)
+                logger.warning(
+                    "%s: %s. The job fails at %g s", member.name, delay, self._member.overdue
+                )
 
     def _delay(self, seconds: float) -> str:
         what = "a checkpoint in" if self.is_ready else "the opening of"

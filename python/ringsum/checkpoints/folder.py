@@ -13,7 +13,8 @@ import numpy as np
 from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Damaged, InUse, Refused, Thinned
 from ringsum.checkpoints.layout import File, Layout, digest_of
-from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, name_of, place_of
+from ringsum.checkpoints.log import LOG, SURVIVORS, Checkpoint, Entry, Log, name_of, place_of
+from ringsum.checkpoints.offers import Offer, Offers
 from ringsum.checkpoints.state import State, Tensor
 from ringsum.checkpoints.stock import Stock
 from ringsum.core.buffers import Buffer
@@ -40,25 +41,45 @@ class Folder:
         except SettingError as error:
             raise Refused(str(error)) from None
         self.log = Log(self.storage, self.location)
+        self._offers = Offers(self.storage)
+
+    def last(self) -> Entry:
+        """What the folder holds, for every reader. It is not always stored in the log yet."""
+        return self.with_offer(self.log.last())
+
+    def checked_last(self) -> Entry:
+        self.check_log(stored := self.log.last())
+        return self.with_offer(stored)
+
+    def with_offer(self, stored: Entry) -> Entry:
+        """That entry, or the next if survivors have saved since."""
+        offer = self._offers.latest(stored)
+        return offer.entry_after(stored) if offer else stored
+
+    def adopt(self, stored: Entry, last: Entry) -> None:
+        """Stores what `with_offer` gave, for a claim or rollback that has passed all its checks."""
+        if last.number > stored.number:
+            if not self._offers.secure(Offer(last.run, last.kept[-1], last.files, last.identity)):
+                raise self._lost_race()
+            self.take(last)
 
     def checkpoints(self) -> list[Checkpoint]:
         """All that are kept, in the order of their saving."""
-        return list(self.log.last().kept)
+        return list(self.last().kept)
 
     def newest(self, tag: str | None = None) -> Checkpoint | None:
         """The one that a launch would resume from, or the newest with a tag."""
-        return self.log.last().newest(tag)
+        return self.last().newest(tag)
 
     def find(self, which: int | str | None = None) -> Checkpoint:
         """By its step, tag or name, or else the newest. One that is set aside comes last."""
-        self.check_log(last := self.log.last())
-        found = self._choose(last.kept, which)
+        found = self._choose(self.checked_last().kept, which)
         if found.is_set_aside and which in found.tags:
             logger.warning("%s is %s, which a rollback has set aside", which, found.name)
         return found
 
     def open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
-        files = self.entry_of(checkpoint, self.log.last()).files
+        files = self.entry_of(checkpoint, self.last()).files
         return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
 
     def load(self, checkpoint: Checkpoint, state: State) -> None:
@@ -90,9 +111,9 @@ class Folder:
 
         It also mends a backup whose log was copied earlier or later than its checkpoints.
         """
-        stock = Stock(self.storage, self.log)
-        last = self.log.last(known=stock.highest_entry)
-        revived = [replace(each, tags=()) for each in stock.thinned_but_whole(last)]
+        self.check_free(stored := self.log.last())
+        stock, last = Stock(self.storage, self.log), self.with_offer(stored)
+        revived = [replace(each, tags=()) for each in stock.thinned_but_whole(stored)]
         if newest := last.newest():
             is_current = self.log.line_of(newest)
             revived = [replace(each, is_set_aside=not is_current(each)) for each in revived]
@@ -100,21 +121,25 @@ class Folder:
         target = self._choose(known, which)
         if str(which) == str(target.step):
             target = self._before_any_skip(target, known)
-        self.check_free(last)
         entry = self.entry_of(target, last)
         background.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
         kept = self._as_of(entry, known)
+        self.adopt(stored, last)
         # No later run may have the number of one whose saves are here.
         for _ in range(last.number, max(stock.highest_number, last.number + 1)):
             self.take(last := last.child("rollback", "", kept=kept, skip_batches=skip_batches))
-        while (reached := self.log.last().number) < last.number:
-            self.log.append(Entry(reached + 1, "gap"))
         return next(each for each in kept if each.name == target.name)
 
     def entry_of(self, checkpoint: Checkpoint, last: Entry) -> Entry:
         """The one that confirmed it, in the history that leads to `last`."""
         with self._advising(checkpoint.name):
-            self.log.check_leads_to(entry := self.log.entry_of(checkpoint), last)
+            try:
+                entry = self.log.entry_of(checkpoint, last)
+            except Damaged:
+                if SURVIVORS in checkpoint.info and checkpoint not in last.kept:
+                    raise self._thinned(checkpoint.name) from None  # It never had an entry.
+                raise
+            self.log.check_leads_to(entry, last)
         return entry
 
     def read(self, checkpoint: str, file: File) -> memoryview:
@@ -126,10 +151,7 @@ class Folder:
         except FileNotFoundError:
             fault, kept = "is missing", self.checkpoints()
             if kept and checkpoint not in (each.name for each in kept):
-                raise Thinned(
-                    f"the job has saved again, and removed {checkpoint} from {self.location} "
-                    "while that was being read. Nothing is wrong with the folder, so try again"
-                ) from None
+                raise self._thinned(checkpoint) from None
         with self._advising(checkpoint):
             where = f"{self.location}/{file.path(checkpoint)}"
             raise Damaged(f"the checkpoint is damaged: {where} {fault}. Restore that file")
@@ -147,7 +169,12 @@ class Folder:
             )
 
     def check_log(self, last: Entry) -> None:
-        """A listing never chooses an entry, but it can show that some have been removed."""
+        """The names of the saves can show that the log has lost its last entries."""
+        if last.kind == "fork":
+            raise Refused(
+                f"a fork into {self.location} has not ended. If it has failed, run the same "
+                "`ringsum fork` again"
+            )
         highest = Stock(self.storage, self.log).highest_number
         if highest > last.number and not self.log.has(last.number + 1):
             with self._advising():
@@ -171,10 +198,19 @@ class Folder:
     def take(self, entry: Entry) -> None:
         """Appends a claim or a rollback, after which no earlier run can confirm anything."""
         if self.log.append(entry).digest != entry.digest:
-            raise InUse(
-                f"another run has just written to {self.location}, which is in use. Stop that job "
-                "first, or give this one another folder"
-            )
+            raise self._lost_race()
+
+    def _lost_race(self) -> InUse:
+        return InUse(
+            f"another run has just written to {self.location}, which is in use. Stop that job "
+            "first, or give this one another folder"
+        )
+
+    def _thinned(self, checkpoint: str) -> Thinned:
+        return Thinned(
+            f"the job has saved again, and removed {checkpoint} from {self.location} while that "
+            "was being read. Nothing is wrong with the folder, so try again"
+        )
 
     def _choose(self, among: Sequence[Checkpoint], which: int | str | None) -> Checkpoint:
         for each in sorted(reversed(among), key=lambda each: each.is_set_aside):
@@ -232,8 +268,7 @@ class Folder:
 
     def _newest_whole(self, damaged: str) -> Checkpoint | None:
         """It prefers one from before the damage, and then one that is not set aside."""
-        stock = Stock(self.storage, self.log)
-        last = self.log.last(known=stock.highest_entry)
+        stock, last = Stock(self.storage, self.log), self.log.last()
         # A log that ends in a gap keeps nothing, though earlier entries have confirmed saves.
         is_in_line = self.log.line_of(newest) if (newest := last.newest()) else bool
 
@@ -272,10 +307,12 @@ class Folder:
 
 
 def fork(source: Folder, which: str | None, target: Folder) -> Checkpoint:
-    """Starts a new folder with a copy. The log comes last, so one cut short can be made again."""
+    """Starts a new folder with a copy. One that is cut short bars launches, and can be redone."""
     found = source.find(which)
-    saved = source.entry_of(found, source.log.last())
-    if (empty := target.log.last()).number:
+    saved = source.entry_of(found, source.last())
+    if not (claim := target.log.last()).number:
+        target.take(claim := claim.child("fork", secrets.token_hex(8)))
+    elif claim.kind != "fork":
         raise Refused(f"{target.location} holds a job already. Give the fork a new folder")
     copy = Checkpoint(name_of(found.step, 1, 1), found.step, (), found.info, found.nbytes, 2, 1)
 
@@ -285,7 +322,5 @@ def fork(source: Folder, which: str | None, target: Folder) -> Checkpoint:
 
     background.for_each(copy_file, saved.files, _READERS)
     target.mark()
-    target.take(claim := empty.child("claim", secrets.token_hex(8)))
-    entry = claim.child("checkpoint", claim.run, serial=1, kept=[copy])
-    target.take(replace(entry, files=saved.files, identity=saved.identity))
+    target.take(claim.confirming(copy, saved.files, saved.identity))
     return copy

@@ -14,11 +14,16 @@ from ringsum.core.storage import Storage, Unlistable
 LOG = "_ringsum/log"
 SURVIVORS = "by survivors"
 """In the `info` of a checkpoint that workers saved when their ring could not go on."""
-NAME = re.compile(r"step-\d{8,}-run-\d+-save-\d+")
+NAME = re.compile(r"step-\d{8,}(?:-round-(\d+))?-run-\d+-save-\d+")
 
 
-def name_of(step: int, claim: int, serial: int) -> str:
-    return f"step-{step:08}-run-{claim}-save-{serial}"
+def name_of(step: int, claim: int, serial: int, stuck_after: int = 0) -> str:
+    """A survivors' save names its round too, so that it shares no folder with any other save."""
+    return f"step-{step:08}{f'-round-{stuck_after}' * bool(stuck_after)}-run-{claim}-save-{serial}"
+
+
+def round_of(name: str) -> int:
+    return int(match[1] or 0) if (match := NAME.fullmatch(name)) else 0
 
 
 def place_of(name: str) -> tuple[int, int]:
@@ -29,7 +34,7 @@ def place_of(name: str) -> tuple[int, int]:
 
 @dataclass(frozen=True)
 class Checkpoint:
-    """One that the log has confirmed."""
+    """One that the log has confirmed, or that survivors have saved since."""
 
     name: str
     """Of its folder."""
@@ -55,7 +60,7 @@ class Entry:
 
     number: int = 0
     kind: str = ""
-    """It is a "claim", a "checkpoint", a "rollback", or a "gap" in place of one that was lost."""
+    """A "claim", a "checkpoint", a "rollback", a "fork", or in old logs a "gap" for a lost one."""
     parent: str = ""
     """The digest of the entry before."""
     run: str = ""
@@ -79,15 +84,30 @@ class Entry:
         child = Entry(self.number + 1, kind, self.digest, run, 0, self.kept, self.skip_batches)
         return replace(child, **changes)
 
+    def confirming(
+        self, saved: Checkpoint, files: Sequence[File], identity: dict[str, str]
+    ) -> "Entry":
+        """The child that adds a save of this entry's run, and thins nothing."""
+        ordinal = newest.ordinal + 1 if (newest := self.newest()) else 1
+        kept = [*self.kept, replace(saved, entry=self.number + 1, ordinal=ordinal)]
+        entry = self.child("checkpoint", self.run, serial=place_of(saved.name)[1], kept=kept)
+        return replace(entry, skip_batches=0, files=files, identity=identity)
+
+    def confirms(self, name: str) -> bool:
+        return bool(self.serial) and self.kept[-1].name == name
+
+    @property
+    def is_by_survivors(self) -> bool:
+        return bool(self.serial) and SURVIVORS in self.kept[-1].info
+
 
 class Log:
     def __init__(self, storage: Storage, location: str) -> None:
         self._storage, self._location = storage, location
 
     def last(self, known: int = 0) -> Entry:
-        """Found by bisecting names, since a listing may lag."""
-        if not known and not self.has(1):  # A purge of old files may have taken the first ones.
-            known = next(filter(self.has, self.listed()), 0)
+        """A listing leads past the holes that a purge has left. It may lag, so names are tried."""
+        known = known or next(filter(self.has, reversed(self._listed())), 0)
         present, absent = known, known + 1
         while self.has(absent):
             present, absent = absent, 2 * absent - known
@@ -96,7 +116,7 @@ class Log:
             present, absent = (middle, absent) if self.has(middle) else (present, middle)
         return self.read(present)
 
-    def listed(self) -> list[int]:
+    def _listed(self) -> list[int]:
         """The entries' numbers, in order, as far as a listing shows them."""
         with suppress(Unlistable):
             names = filter(re.compile(r"[0-9]{8,}\.json").fullmatch, self._storage.children(LOG))
@@ -127,11 +147,13 @@ class Log:
         fields["files"] = [File(*each) for each in fields["files"]]
         return Entry(**fields)
 
-    def entry_of(self, checkpoint: Checkpoint) -> Entry:
-        """The one that confirmed it, and lists its files."""
+    def entry_of(self, checkpoint: Checkpoint, last: Entry | None = None) -> Entry:
+        """The one that confirmed it, and lists its files. `last` need not have been stored."""
+        if last and last.confirms(checkpoint.name):
+            return last
         with suppress(FileNotFoundError):
             entry = self.read(checkpoint.entry)
-            if entry.serial and entry.kept[-1].name == checkpoint.name:
+            if entry.confirms(checkpoint.name):
                 return entry
         raise Damaged(
             f"{self._location}/{_path(checkpoint.entry)}, which confirmed {checkpoint.name}, is "
@@ -203,8 +225,7 @@ def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Che
         age, gap = newest - each.ordinal, each.ordinal & -each.ordinal
         if each.is_set_aside or each.name in tagged:
             return True
-        is_older_kept = keep_older and (age < 2 * gap or gap == each.ordinal)
-        return (age < keep or is_older_kept) and SURVIVORS not in each.info
+        return age < keep or (keep_older and (age < 2 * gap or gap == each.ordinal))
 
     return list(filter(stays, kept))
 

@@ -1,17 +1,15 @@
-"""The records of survivors' saves, which the next launch may enter in the log."""
+"""The records of survivors' saves. The latest whole one stands for the log's next entry."""
 
 import json
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 
-from ringsum.checkpoints import background
 from ringsum.checkpoints.layout import File, digest_of
-from ringsum.checkpoints.log import Checkpoint, Entry, Log, place_of
+from ringsum.checkpoints.log import Checkpoint, Entry, place_of, round_of
 from ringsum.core.storage import Storage, Unlistable
 
 _FOLDER = "_ringsum/survivors"
-_LOOKERS = 32
 
 
 @dataclass(frozen=True)
@@ -26,63 +24,94 @@ class Offer:
         """Workers with different states make different offers."""
         return f"{self.checkpoint.name}-{digest_of(file.digest.encode() for file in self.files)}"
 
+    def follows(self, last: Entry) -> bool:
+        """A rollback, another launch or a later save each rule it out."""
+        name = self.checkpoint.name
+        if last.is_by_survivors:  # Its run may have woken after a launch had adopted that one.
+            return self.run == last.run and round_of(name) > round_of(last.kept[-1].name)
+        return self.run == last.run and place_of(name)[1] > last.serial
+
+    def entry_after(self, last: Entry) -> Entry:
+        return last.confirming(self.checkpoint, self.files, self.identity)
+
 
 class Offers:
+    """A launch may adopt an offer just as its run, which seemed dead, wakes and drops it.
+
+    Both first create its `fate`, so only one of them goes on.
+    """
+
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
 
-    def make(self, offer: Offer) -> bool:
-        """Returns False if another worker has made the same."""
-        return self._storage.create(_path(offer, "json"), json.dumps(asdict(offer)).encode())
+    def make(self, offer: Offer) -> Offer:
+        """Returns it as the first to make it did. A create that is refused may be our own."""
+        if self._storage.stat(path := _path(offer, "json")) is None:
+            self._storage.create(path, json.dumps(asdict(offer)).encode())
+        return self._read(path)
 
     def mark_whole(self, offer: Offer) -> None:
         self._storage.create(_path(offer, "whole"), b"whole")
 
-    def is_whole(self, offer: Offer) -> bool:
+    def is_marked_whole(self, offer: Offer) -> bool:
         return self._storage.stat(_path(offer, "whole")) is not None
 
+    def latest(self, last: Entry) -> Offer | None:
+        """Of those that are whole, and follow that entry."""
+        return next((it for it in self.listed() if it.follows(last) and self._is_whole(it)), None)
+
+    def secure(self, offer: Offer) -> bool:
+        """Returns whether it is whole, and its run can no longer drop it."""
+        self._storage.create(_fate(offer), b"adopted")
+        return self._is_whole(offer)
+
+    def condemn(self, offer: Offer) -> bool:
+        """Returns whether no launch can adopt it any more."""
+        self._storage.create(_fate(offer), b"")  # A full disk still takes an empty file.
+        return self._is_condemned(offer)
+
     def remove(self, offer: Offer) -> None:
-        for kind in "whole", "json":
-            self._storage.remove(_path(offer, kind))
+        for path in _path(offer, "whole"), _path(offer, "json"), _fate(offer):
+            self._storage.remove(path)
 
     def listed(self) -> list[Offer]:
         """Latest first. One that is damaged, or that a listing lacks, only costs its steps."""
         offers = []
+        for name in filter(lambda it: it.endswith(".json"), self._children(_FOLDER)):
+            with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
+                offer = self._read(f"{_FOLDER}/{name}")
+                offers += [offer] if name == f"{offer.name}.json" else []
+        return sorted(offers, key=_age, reverse=True)
+
+    def _read(self, path: str) -> Offer:
+        offer = Offer(**(read := json.loads(bytes(self._storage.read(path)))))
+        files = [File(*each) for each in read["files"]]
+        return replace(offer, checkpoint=Checkpoint(**read["checkpoint"]), files=files)
+
+    def _is_whole(self, offer: Offer) -> bool:
+        if self._is_condemned(offer) or not self.is_marked_whole(offer):
+            return False
+        # Every worker that waits for its ring looks, and one listing saves it a request a file.
+        seen = {*self._children(name := offer.checkpoint.name)}
+        return all(file.name in seen or self._storage.stat(file.path(name)) for file in offer.files)
+
+    def _is_condemned(self, offer: Offer) -> bool:
+        return (fate := self._storage.stat(_fate(offer))) is not None and not fate.size
+
+    def _children(self, folder: str) -> list[str]:
         with suppress(Unlistable):
-            for name in filter(lambda it: it.endswith(".json"), self._storage.children(_FOLDER)):
-                with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
-                    read = json.loads(bytes(self._storage.read(f"{_FOLDER}/{name}")))
-                    read["checkpoint"] = Checkpoint(**read["checkpoint"])
-                    offer = Offer(**read | {"files": [File(*each) for each in read["files"]]})
-                    offers += [offer] if name == f"{offer.name}.json" else []
-        return sorted(offers, key=lambda it: (it.checkpoint.step, it.name), reverse=True)
+            return self._storage.children(folder)
+        return []
 
-    def adopt(self, log: Log, last: Entry) -> Entry:
-        """Confirms the latest that nothing has followed, for a run that has ended.
 
-        Returns that run's last entry.
-        """
-        for offer in self.listed():
-            _, serial = place_of(offer.checkpoint.name)
-            if offer.run == last.run and serial > last.serial and self._can_be_loaded(offer):
-                ordinal = newest.ordinal if (newest := last.newest()) else 0
-                kept = *last.kept, replace(offer.checkpoint, entry=last.number + 1, ordinal=ordinal)
-                entry = last.child("checkpoint", last.run, serial=serial, kept=kept, skip_batches=0)
-                entry = log.append(replace(entry, files=offer.files, identity=offer.identity))
-                return entry if entry.run == last.run else last
-        return last
-
-    def _can_be_loaded(self, offer: Offer) -> bool:
-        def look_for(file: File) -> None:
-            stat = self._storage.stat(file.path(offer.checkpoint.name))
-            if stat is None or stat.size != file.size:
-                raise FileNotFoundError
-
-        with suppress(FileNotFoundError):
-            background.for_each(look_for, offer.files, _LOOKERS)
-            return self.is_whole(offer)
-        return False
+def _age(offer: Offer) -> tuple[int, int, str]:
+    return offer.checkpoint.step, round_of(offer.checkpoint.name), offer.name
 
 
 def _path(offer: Offer, kind: str) -> str:
     return f"{_FOLDER}/{offer.name}.{kind}"
+
+
+def _fate(offer: Offer) -> str:
+    """Offers in one folder may share files, and so share this."""
+    return f"{_FOLDER}/{offer.checkpoint.name}.fate"

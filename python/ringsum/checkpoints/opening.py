@@ -13,7 +13,7 @@ from ringsum.checkpoints.errors import Changed, Refused, Unavailable
 from ringsum.checkpoints.folder import MARK
 from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
-from ringsum.checkpoints.offers import Offers
+from ringsum.checkpoints.log import thinned
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
 from ringsum.core.storage import NoHardLinks
@@ -137,13 +137,13 @@ class Claiming(Poll):
     def perform(self) -> tuple[int, float, dict[str, Any] | None]:
         """Returns the claim's number and time, and what there is to load."""
         member, folder = self.member, self.member.folder
-        folder.check_log(last := folder.log.read(self.last))
-        folder.check_free(last)
-        while folder.log.has(last.number + 1):  # The last run may have saved as it ended.
-            if (later := folder.log.read(last.number + 1)).run != last.run:
+        folder.check_log(stored := folder.log.read(self.last))
+        folder.check_free(stored)
+        while folder.log.has(stored.number + 1):  # The last run may have saved as it ended.
+            if (later := folder.log.read(stored.number + 1)).run != stored.run:
                 break
-            last = later
-        last, resume = Offers(folder.storage).adopt(folder.log, last), None
+            stored = later
+        last, resume = folder.with_offer(stored), None
         if newest := last.newest():
             saved, where = folder.entry_of(newest, last), f"{folder.location}/{newest.name}"
             resume = {
@@ -154,7 +154,11 @@ class Claiming(Poll):
                 "accepted": list(member.accept),
             }
         lease.renew(folder.storage, member.run)
-        folder.take(last.child("claim", member.run))
+        folder.adopt(stored, last)
+        kept = last.kept
+        if last.is_by_survivors:
+            kept = thinned(kept, member.keep, member.keep_older)
+        folder.take(last.child("claim", member.run, kept=kept))
         if last.run:
             with suppress(OSError):  # The claim has been made.
                 folder.storage.remove(lease.path(last.run))

@@ -1,9 +1,9 @@
 """The only code that removes any part of a save.
 
 A file goes only if a record says that ringsum wrote it and needs it no more: the log, for a
-checkpoint that it has thinned, an offer that the log has passed, or this run's memory, for a save
-of its own that failed. The log is believed only once this run has loaded or confirmed a whole
-checkpoint. No listing chooses anything.
+checkpoint that it has thinned, an offer that nothing can adopt any more, or this run's memory, for
+a save of its own that failed. The log is believed only once this run has loaded or confirmed a
+whole checkpoint. No listing chooses anything.
 """
 
 import logging
@@ -14,7 +14,7 @@ from contextlib import suppress
 from ringsum.checkpoints.errors import Damaged
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import File
-from ringsum.checkpoints.log import Entry, place_of
+from ringsum.checkpoints.log import Entry, place_of, round_of
 from ringsum.checkpoints.offers import Offers
 
 logger = logging.getLogger("ringsum")
@@ -44,7 +44,7 @@ class Retention:
             self._remove_offers(ours, last)
 
     def _remove_offers(self, ours: Entry, last: Entry) -> None:
-        """Those that no launch can adopt any more. A checkpoint may have the same folder."""
+        """Those that the log has passed. One that it has adopted keeps its files."""
         offers, kept = Offers(self._storage), {each.name: each for each in last.kept}
         reached = place_of(ours.kept[-1].name) if ours.serial else (ours.number, 0)
         for offer in offers.listed():
@@ -53,6 +53,25 @@ class Retention:
                 unused = {*offer.files} - {*confirmed}
                 if not unused or self._remove(name, unused):
                     offers.remove(offer)
+
+    def drop_offers(self, run: str, before: int) -> None:
+        """Those of this run from before that round, but for the one that a launch would adopt."""
+        offers = Offers(self._storage)
+        try:
+            earlier = [it for it in offers.listed() if round_of(it.checkpoint.name) < before]
+            if not earlier or (last := self._log.last()).run != run:
+                return
+            latest = offers.latest(last)
+            for offer in earlier:
+                name = offer.checkpoint.name
+                if not offer.follows(last) or (latest and name == latest.checkpoint.name):
+                    continue
+                # A launch removes the fate of what it has adopted, so the log is read again.
+                is_ours = offers.condemn(offer) and offer.follows(self._log.last(last.number))
+                if is_ours and self._remove(name, offer.files):
+                    offers.remove(offer)
+        except (OSError, Damaged) as error:
+            logger.warning("earlier survivors' saves stay in %s: %s", self._location, error)
 
     def abandon(self, name: str, serial: int, files: Iterable[File]) -> None:
         """A failed save may yet reach the log, until a later one has. So it goes only then."""
@@ -86,7 +105,8 @@ class Retention:
                 with suppress(Damaged):
                     if each.name not in kept:
                         self._due[each.name] = 0, frozenset(self._log.entry_of(each).files)
-            if not self._swept and entry.serial and entry.number < number:
+            has_thinned = entry.serial and not entry.is_by_survivors
+            if not self._swept and has_thinned and entry.number < number:
                 break
             entry = before
         self._swept = max(self._swept, number)

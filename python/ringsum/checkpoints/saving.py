@@ -26,6 +26,7 @@ from ringsum.checkpoints.stage import (
     Member,
     News,
     Note,
+    Overtaken,
     Poll,
     Stage,
     Unseen,
@@ -228,6 +229,8 @@ class Writing(Stage):
         files = [f for f in member.files if is_first or f.number % len(self.writers) in shares]
         if files and member.snapshot:
             member.tidy(member.retention.discard, self.save["name"], files, member.run)
+        if is_first:
+            member.tidy(member.retention.drop_offers, member.run, member.ledger.rounds)
         return _try_again(member, self.save, reason)
 
 
@@ -257,25 +260,17 @@ class Confirming(Poll):
         last = log.read(self._last)
         # An earlier save of this run may reach the log after it was given up. Ours then follows it.
         while last.run == member.run and last.serial < self._serial:
-            ordinal = newest.ordinal + 1 if (newest := last.newest()) else 1
-            kept = [*last.kept, replace(ours, entry=last.number + 1, ordinal=ordinal)]
-            entry = last.child(
-                "checkpoint",
-                member.run,
-                serial=self._serial,
-                kept=thinned(kept, member.keep, member.keep_older),
-                skip_batches=0,
-                files=self._files,
-                identity=member.identity,
-            )
-            last = log.append(entry)
+            entry = last.confirming(ours, self._files, member.identity)
+            kept = thinned(entry.kept, member.keep, member.keep_older)
+            last = log.append(replace(entry, kept=kept))
         if last.run != member.run:
             raise InUse(
                 f"another launch or a rollback has taken over {member.folder.location}, so this "
                 f"run ends, and its step {ours.step} is not saved. It has removed nothing"
             )
-        if last.serial != self._serial:
-            raise OSError("a later save has been confirmed")
+        if not last.confirms(ours.name) or last.files != self._files:
+            # A launch may have died between adopting a survivors' save and making its claim.
+            raise Overtaken(f"{last.kept[-1].name} has taken its place in the log")
         seconds = round(time.time() - member.ledger.saved_at)
         return ours.nbytes, last.number, last.kept[-1].ordinal, seconds
 
@@ -287,7 +282,8 @@ class Confirming(Poll):
         if not is_over:
             return self
         if not self.answers:
-            return _try_again(member, self.save, "no worker could confirm it")
+            taken = (text for kind, text in self.errors.values() if kind == Overtaken.__name__)
+            return _try_again(member, self.save, next(taken, "no worker could confirm it"))
         if len(self.answers) == 1 and self._has_doubter(crew):
             return _try_again(member, self.save, f"only {min(self.answers)} could confirm it")
         # A stale mount may have entries of its own, which nobody else can read.

@@ -40,6 +40,10 @@ class Unseen(OSError):
     """A member cannot vouch for a save, though nothing shows that its own mount is at fault."""
 
 
+class Overtaken(OSError):
+    """Another save has the place of this one in the log, which is no mount's fault."""
+
+
 class Note(NamedTuple):
     flags: int = 0
     body: bytes | memoryview = b""
@@ -77,6 +81,7 @@ class Ledger:
     last: int = 0
     """The number of this run's last entry in the log."""
     serial: int = 0
+    rounds: int = 0
     turn: int = 0
     """Counts stages, so that no note is taken for another's."""
     wanted: list[str] | None = None
@@ -104,6 +109,7 @@ class Member:
     keep: int
     keep_older: bool
     deadline: float
+    overdue: float
     carrier_size: int
     ledger: Ledger
     replica: Replica | None = None
@@ -264,7 +270,8 @@ class Poll(Stage):
             self.member.mark_sick(name, "it does not answer")
         for name, (kind, message) in self.errors.items():
             is_in_doubt = kind == Unseen.__name__ and len(self.answers) == 1
-            if (kind not in REFUSALS or self.answers) and not is_in_doubt:
+            is_blameless = kind in REFUSALS or kind == Overtaken.__name__
+            if (not is_blameless or self.answers) and not is_in_doubt:
                 self.member.mark_sick(name, message)
 
     def refusal(self, at_least: int = 1) -> Refused | None:

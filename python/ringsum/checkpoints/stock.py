@@ -20,14 +20,10 @@ class Stock:
         """The names of their folders, newest first."""
         return sorted(filter(NAME.fullmatch, self._children("")), key=place_of, reverse=True)
 
-    @cached_property
-    def highest_entry(self) -> int:
-        return max(self._log.listed(), default=0)
-
     @property
     def highest_number(self) -> int:
         """Of an entry that the log must have had."""
-        return max(self.highest_entry, place_of(self.saves[0])[0] if self.saves else 0)
+        return place_of(self.saves[0])[0] if self.saves else 0
 
     def others(self, last: Entry) -> Iterator[tuple[str, Checkpoint | None]]:
         """The saves that `last` does not keep, and what each was if the log once confirmed it."""
@@ -39,9 +35,9 @@ class Stock:
     def thinned_but_whole(self, last: Entry) -> list[Checkpoint]:
         return [each for _, each in self.others(last) if each and self.has_all_files(each)]
 
-    def has_all_files(self, checkpoint: Checkpoint) -> bool:
+    def has_all_files(self, checkpoint: Checkpoint, last: Entry | None = None) -> bool:
         try:
-            files = self._log.entry_of(checkpoint).files
+            files = self._log.entry_of(checkpoint, last).files
             return {file.name for file in files} <= {*self._storage.children(checkpoint.name)}
         except Unlistable:
             return all(self._storage.stat(file.path(checkpoint.name)) for file in files)

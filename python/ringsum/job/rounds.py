@@ -314,7 +314,7 @@ class Rounds:
             wait, leaving = bool(course.agenda), () if course.is_pausing else course.signalled
             self._checkpoints.begin(course.step, info, wait=wait, leaving=leaving)
 
-    def _survive(self, ring: Ring) -> None:
+    def _survive(self, ring: Ring) -> bool:
         """Of a replica, only the first process is here, so it needs to have the whole state."""
 
         @contextmanager
@@ -326,7 +326,9 @@ class Rounds:
 
         if not (self._replica and self._replica.is_sharded):
             with suppress(Error):  # A step has committed after all, or a copy is half made.
-                self._checkpoints.save_as_a_survivor(self._course.step, saving, ring.survivors)
+                step = self._course.step
+                return self._checkpoints.save_as_a_survivor(step, saving, ring.survivors)
+        return False
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1

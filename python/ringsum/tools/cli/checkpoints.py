@@ -32,12 +32,12 @@ class Floats(str, Enum):
 def checkpoints(location: Location) -> None:
     """List a job's checkpoints: ringsum checkpoints exp"""
     folder = Folder(location)
-    newest, stock = folder.find(), Stock(folder.storage, folder.log)
+    newest, last, stock = folder.find(), folder.last(), Stock(folder.storage, folder.log)
     typer.echo(f"{'step':>9} {'MB':>9}  folder")
-    for each in folder.checkpoints():
+    for each in last.kept:
         remarks = [*each.tags, *["(set aside)"] * each.is_set_aside]
         remarks += ["(a launch resumes here)"] * (each.name == newest.name)
-        remarks += ["(files are missing)"] * (not stock.has_all_files(each))
+        remarks += ["(files are missing)"] * (not stock.has_all_files(each, last))
         line = f"{each.step:9} {each.nbytes / 1e6:9.1f}  {each.name:34} {' '.join(remarks)}"
         typer.echo(line.rstrip())
 

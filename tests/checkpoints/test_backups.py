@@ -50,7 +50,7 @@ def test_a_backup_with_an_old_log_keeps_its_later_saves(launch, location, tmp_pa
         shutil.copy(location / "_ringsum/log/00000005.json", backup / "_ringsum/log")
         (backup / "_ringsum/log/00000004.json").unlink()
     later = sorted(backup.glob("step-00000050*/*"))
-    run = follow_the_advice(launch, backup)
+    run = launch(at=backup, **TWO).start() if case == "a gap" else follow_the_advice(launch, backup)
     assert_at(run[0].arrays, 40 if case == "a gap" else 10)
     run.save(40, 50, 60, 70).close()
     assert all(each.exists() for each in later)

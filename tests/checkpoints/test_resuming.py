@@ -83,14 +83,30 @@ def test_a_damaged_checkpoint_is_refused_until_a_rollback(launch, location, work
     assert_at(launch(workers).start()[0].arrays, 10)
 
 
-@pytest.mark.parametrize("entry", ["00000002.json", "00000004.json", ""])
-def test_a_log_with_entries_missing_is_refused_and_nothing_is_removed(launch, location, entry):
+@pytest.mark.parametrize("entry", ["00000005.json", ""])
+def test_a_log_without_the_newest_checkpoints_entry_is_refused_and_nothing_is_removed(
+    launch, location, entry
+):
     launch().start().save(10, 20, 30, 40).close()
+    launch().start().close()
     saves, path = sorted(location.glob("step-*/*")), location / "_ringsum/log" / entry
     path.unlink() if entry else shutil.rmtree(path)
-    with pytest.raises(Damaged, match="is missing from"):
+    with pytest.raises(Damaged, match="is missing"):
         launch().start()
     assert sorted(location.glob("step-*/*")) == saves
+
+
+@pytest.mark.parametrize("entries", [[2], [4], [1, 3], [2, 3, 4]])
+def test_holes_before_the_newest_checkpoints_entry_do_no_harm(launch, location, entries):
+    launch().start().save(10, 20, 30, 40).close()
+    saves = sorted(location.glob("step-*/*"))
+    for entry in entries:
+        (location / f"_ringsum/log/{entry:08}.json").unlink()
+    assert Folder(location).find().step == 40
+    assert_at((run := launch().start().settle())[0].arrays, 40)
+    assert sorted(location.glob("step-*/*")) == saves
+    run.save(50).close()
+    assert_at(launch().start()[0].arrays, 50)
 
 
 def test_an_altered_entry_is_refused(launch, location):

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from ringsum.checkpoints import Folder
+from ringsum.checkpoints import Folder, InUse
 from ringsum.checkpoints.layout import File
 from ringsum.checkpoints.log import SURVIVORS, Checkpoint, name_of, thinned
 from ringsum.checkpoints.offers import Offer, Offers
@@ -31,8 +31,8 @@ def confirm(folder, step, serial):
 
 
 def step_after_adoption(folder):
-    newest = Offers(folder.storage).adopt(folder.log, folder.log.last()).newest()
-    assert newest == folder.newest()
+    folder.adopt(folder.log.last(), last := folder.last())
+    assert (newest := last.newest()) == folder.newest() == folder.log.last().newest()
     return newest and newest.step
 
 
@@ -53,17 +53,18 @@ def test_the_latest_whole_offer_is_adopted_once(folder):
 
 def test_another_launch_rules_the_offer_out_even_in_a_race(folder):
     offer(folder, 3, 1)
-    before = folder.log.last()
+    before, offered = folder.log.last(), folder.last()
     folder.take(before.child("claim", "another"))
-    assert Offers(folder.storage).adopt(folder.log, before) == before
+    with pytest.raises(InUse):
+        folder.adopt(before, offered)
     assert step_after_adoption(folder) is None
 
 
-def test_an_adopted_save_takes_none_of_the_places_that_are_kept(folder):
+def test_an_adopted_save_is_kept_as_any_other(folder):
     for serial in 1, 2:
         confirm(folder, 10 * serial, serial)
     offer(folder, 27, 3)
     step_after_adoption(folder)
     *_, adopted = kept = folder.checkpoints()
     later = replace(adopted, name="later", step=30, info={}, ordinal=adopted.ordinal + 1)
-    assert [each.step for each in thinned([*kept, later], 3, False)] == [10, 20, 30]
+    assert [each.step for each in thinned([*kept, later], 3, False)] == [20, 27, 30]

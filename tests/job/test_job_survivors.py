@@ -59,7 +59,7 @@ def test_the_next_launch_goes_on_from_the_survivors_last_step(launch, number, ca
     crew, steps = steps_made_by(launch, script)
     assert min(steps) == STEP
     check_each_item_once(crew, epochs=3)
-    assert STEP not in [each.step for each in Folder(crew.folder / "exp").checkpoints()]
+    assert STEP in [each.step for each in Folder(crew.folder / "exp").checkpoints()]
     assert not leftovers(crew.folder / "exp")
 
 

@@ -35,8 +35,6 @@ def follow_log():
             return
         entries.append(entry := json.loads(text)["entry"])
         kept = [{key: each[key] for key in ("name", "step", "tags")} for each in entry["kept"]]
-        for listed, each in zip(kept, entry["kept"], strict=True):
-            listed["by_survivors"] = "by survivors" in each["info"]
         record("entry", number=entry["number"], what=entry["kind"], run=entry["run"], kept=kept)
 
 

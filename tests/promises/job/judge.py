@@ -109,8 +109,7 @@ def checkpoints(case, of, events, verdict):
             new = SimpleNamespace(**entry.kept[-1], id=None, run=entry.run)
             saved[new.name] = new
         tagged = {tag: each.name for each in saved.values() for tag in each.tags}
-        counting = [name for name, each in saved.items() if not each.by_survivors]
-        due = {*counting[-case.keep :], *[*saved][-1:], *tagged.values()}
+        due = {*[*saved][-case.keep :], *tagged.values()}
         lost = due - {each["name"] for each in entry.kept}
         verdict.hold("J8", not lost, f"entry {entry.number} does not keep {lost}")
     for each in of["log"]:

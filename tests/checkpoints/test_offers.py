@@ -32,7 +32,8 @@ def confirm(folder, step, serial):
 
 def step_after_adoption(folder):
     folder.adopt(folder.log.last(), last := folder.last())
-    assert (newest := last.newest()) == folder.newest() == folder.log.last().newest()
+    newest = last.newest()
+    assert newest == folder.newest() == folder.log.last().newest()
     return newest and newest.step
 
 

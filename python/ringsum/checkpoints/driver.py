@@ -21,7 +21,7 @@ from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
 from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
 from ringsum.checkpoints.saving import Confirming, Resting, Writing
-from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
+from ringsum.checkpoints.stage import WAITED, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import Replica, State
 from ringsum.checkpoints.survivors import Saving, SurvivorsSave
 from ringsum.core.buffers import Buffer
@@ -36,6 +36,8 @@ _STAGES: dict[str, type[Stage]] = {
     kind.__name__: kind for kind in (*_OPENING, Writing, Confirming, Resting)
 }
 _LONGEST_PAUSE = 0.05
+_PARTS = 100
+"""Of the time until a save is overdue."""
 _WARNINGS = 10
 
 
@@ -229,7 +231,7 @@ class Checkpoints:
             if stage.rounds and self.holds_training and self._member.leads:
                 time.sleep(min((time.monotonic() - stage.since) / 4, _LONGEST_PAUSE))
         flags, body = stage.note() if stage else Note()
-        flags |= OVERDUE * (self._member.waited > self._member.overdue)
+        flags |= WAITED * (self._member.waited > self._seconds_in(self._member.ledger.waited + 1))
         if self._recovery and self._recovery.done() and not self._recovery.exception():
             flags |= WELL
         return bytes([self._member.ledger.turn % 256, flags]) + body if stage or flags else b""
@@ -262,22 +264,22 @@ class Checkpoints:
         ledger.sick = [name for name in ledger.sick if not heard.get(name, Note()).flags & WELL]
         if member.name not in ledger.sick:
             self._recovery = None
-        self._count_time()
+        self._count_time(heard)
         if stage := self._stage:
             stage.rounds += 1
             if isinstance(stage, Loading):
                 stage.carried = sums.get(CARRIER)
             try:
-                if half_say(OVERDUE, heard, len(heard) + 1):
+                if ledger.waited >= _PARTS:
                     raise Unavailable(
-                        self._delay(self._member.overdue) + ". Mend the storage, and restart"
+                        f"{self._delay(member.overdue)}. Mend the storage, and restart"
                     )
                 self._enter(stage.apply(heard, self._crew, news))
             except (Refused, Unavailable):
                 self._has_failed = not isinstance(stage, Loading)  # There it may be ours alone.
                 raise
         if news.started or news.confirmed:
-            member.waited = 0.0
+            member.note_progress()
         if news.confirmed:
             restarts.note_saved(self.folder.location)
         self._advance()
@@ -314,7 +316,9 @@ class Checkpoints:
         if state["ledger"]["identity"] != member.ledger.identity:
             raise opening.differing_identity(member.name or "this worker")
         self._stop_surviving()
-        member.ledger, member.snapshot, member.waited = Ledger(**state["ledger"]), None, 0.0
+        member.drop_snapshot()
+        member.ledger = Ledger(**state["ledger"])
+        member.waited = self._seconds_in(member.ledger.waited)
         self._crew, self._stage = frozenset(state["crew"]), None
         if state["stage"]:
             kind, shared = state["stage"]
@@ -355,18 +359,22 @@ class Checkpoints:
         if self._stage:
             self._stage.advance()
 
-    def _count_time(self) -> None:
+    def _count_time(self, heard: Mapping[str, Note]) -> None:
         """One long round, as when the whole job is frozen, does not make a save overdue."""
         member, before, self._applied_at = self._member, self._applied_at, time.monotonic()
-        if self._stage:
-            gap = self._member.overdue / _WARNINGS
-            warnings = member.waited // gap
-            member.waited += min(self._applied_at - before, gap / _WARNINGS)
-            if member.leads and member.waited // gap > warnings:
-                delay = self._delay(member.waited)
-                logger.warning(
-                    "%s: %s. The job fails at %g s", member.name, delay, self._member.overdue
-                )
+        if not self._stage:
+            return
+        member.waited += min(self._applied_at - before, self._seconds_in(1))
+        if half_say(WAITED, heard, len(heard) + 1):
+            member.ledger.waited += 1
+            seconds = self._seconds_in(member.ledger.waited)
+            member.waited = max(member.waited, seconds)  # It may be replaying missed rounds.
+            if member.leads and not member.ledger.waited % (_PARTS // _WARNINGS):
+                delay = self._delay(seconds)
+                logger.warning("%s: %s. The job fails at %g s", member.name, delay, member.overdue)
+
+    def _seconds_in(self, parts: int) -> float:
+        return self._member.overdue * parts / _PARTS
 
     def _delay(self, seconds: float) -> str:
         what = "a checkpoint in" if self.is_ready else "the opening of"

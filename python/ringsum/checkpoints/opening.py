@@ -15,7 +15,7 @@ from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.log import thinned
 from ringsum.checkpoints.resuming import Loading
-from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
+from ringsum.checkpoints.stage import Member, News, Note, Poll, Stage, Start
 from ringsum.core.storage import NoHardLinks
 
 NEW_FOLDER = "new-folder"
@@ -48,7 +48,7 @@ class Survey(Poll):
 
     def hear_all(self, notes: Mapping[str, Note], crew: Set[str]) -> bool:
         owing = self.gather(notes, crew)
-        if owing and not half_say(LATE, notes, len(crew)):
+        if owing and not self.is_late(notes, crew):
             return False
         if refusal := self.refusal(at_least=len(self.answers)):
             raise refusal

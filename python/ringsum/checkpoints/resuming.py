@@ -1,9 +1,12 @@
 """A resume: each file is read by one member, which says so, and then passes it round as rows."""
 
 import json
+import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence, Set
 from concurrent import futures
 from dataclasses import dataclass, field
+from itertools import cycle
 from typing import Any
 
 import numpy as np
@@ -12,7 +15,7 @@ from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import Damaged, Unavailable
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import Checkpoint
-from ringsum.checkpoints.stage import LATE, News, Note, Stage, Start, half_say
+from ringsum.checkpoints.stage import News, Note, Stage, Start
 from ringsum.core.buffers import Buffer
 from ringsum.core.rows import Rows, most_rows
 
@@ -45,8 +48,8 @@ class Loading(Stage):
     done: list[int]
     """How many bytes of each file have been passed round."""
     crew: list[str]
-    copies: int = 1
-    """How many members read each file. It grows when nothing arrives for too long."""
+    readers: list[str] = field(default_factory=list)
+    """Of each file. It stays while that member is able, whoever else comes and goes."""
     failed: dict[str, int] = field(default_factory=dict)
     """The file that each of these members could not read."""
     plan: list[tuple[str, int, int]] = field(default_factory=list)
@@ -56,6 +59,13 @@ class Loading(Stage):
         super().__post_init__()
         self._files = [File(*each) for each in self.files]
         self._reads: dict[int, futures.Future[memoryview]] = {}
+        self._choose_readers()
+        self._held: Set[int] = frozenset()
+        """The files that some member has read."""
+        self._reach, self._busy_at = 1, time.monotonic()
+        """It reads its own files, and then those of the `_reach - 1` members before it."""
+        self._took: float | None = None
+        """The longest that it has needed for a slice."""
         self._missed = [file for file in self._files if self.done[file.number]]
         """What had begun to go round when this member joined."""
         self._index = bytearray()
@@ -64,17 +74,49 @@ class Loading(Stage):
         """The carrier's sum in the round that is being applied."""
 
     def advance(self) -> None:
-        able, sick = [n for n in self.crew if n not in self.failed], set(self.member.ledger.sick)
-        readers = [name for name in able if name not in sick]
-        readers = readers if len(readers) >= self.copies else able
-        owed, ours = self._owed(), []
-        if self.member.leads and self.member.name in readers:
-            place = readers.index(self.member.name)
-            ours = [file for file in owed if (place - file.number) % len(readers) < self.copies]
-        self._reads = {
-            file.number: self._reads.get(file.number) or self._read(file)
-            for file in ours[:_READ_AHEAD]
-        }
+        """No read is dropped before its file has gone round, since it would load the storage on."""
+        owed, name = self._owed(), self.member.name
+        places = {each: at for at, each in enumerate(self._able())}
+        if not self.member.leads or name not in places:
+            self._reads = {}
+            return
+        self._reads = {n: read for n, read in self._reads.items() if not self._is_whole(n)}
+        self._reach_further()
+
+        def distance(file: File) -> int:
+            return (places[name] - places[self.readers[file.number]]) % len(places)
+
+        unread = (f for f in owed if f.number not in self._reads and f.number not in self._held)
+        for file in sorted((f for f in unread if distance(f) < self._reach), key=distance):
+            if len(self._reads) < _READ_AHEAD or not file.number:  # All others wait for the index.
+                self._reads[file.number] = background.start(self._read, file)
+
+    def _reach_further(self) -> None:
+        """Only an idle member does, so storage that is slow for all gets no more requests.
+
+        One that has read no slice cannot tell slow from hung, and helps only its neighbour.
+        """
+        now = time.monotonic()
+        if not all(read.done() for read in self._reads.values()):
+            self._busy_at = now
+        elif now - max(self._busy_at, self.since) > self.patience(self._took or 0.0):
+            self._reach, self._busy_at = 2 if self._took is None else self._reach + 1, now
+
+    def _able(self) -> list[str]:
+        """Sick members help only if a well one would otherwise be alone."""
+        able = [name for name in self.crew if name not in self.failed]
+        sick = {*self.member.ledger.sick}
+        return well if len(well := [name for name in able if name not in sick]) > 1 else able
+
+    def _choose_readers(self) -> None:
+        """Each file that lacks one goes to the next of the members with the least to read."""
+        able, owed = {*self._able()}, [file.number for file in self._owed()]
+        self.readers = self.readers or [""] * len(self._files)
+        load = Counter(self.readers[number] for number in owed)
+        well = sorted(able - {*self.member.ledger.sick} or able, key=lambda it: (load[it], it))
+        orphans = (number for number in owed if self.readers[number] not in able)
+        for number, name in zip(orphans, cycle(well), strict=False):
+            self.readers[number] = name
 
     def parts(self) -> dict[str, Any]:
         if not (ours := list(self._ours())):
@@ -92,7 +134,7 @@ class Loading(Stage):
         sent = [(number, digest_of([data])) for number, _, data in self._ours()]
         failed = [(n, isinstance(e, Damaged), f"{e!s:.1000}") for n, e in errors.items() if e]
         body = json.dumps([held, sent, failed[:1]]).encode() if errors else b""
-        return Note(self.late_after(self.deadline * 2 ** (self.copies - 1)), body)
+        return Note(0, body)
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         self.crew, rows, self.carried = sorted(crew), self.carried, None
@@ -105,7 +147,9 @@ class Loading(Stage):
         for name, (_, _, failed) in said.items():
             if failed:
                 self._fail(name, *failed[0])
-        self._make_plan({number: name for name, (held, _, _) in said.items() for number in held})
+        holders = {number: name for name, (held, _, _) in said.items() for number in held}
+        self._make_plan(holders)
+        self._held = holders.keys()
         if not self._owed():
             self._finish()
             if (member := self.member).name == member.well_first(crew)[0]:
@@ -117,9 +161,7 @@ class Loading(Stage):
             return None
         if crew <= self.failed.keys():
             raise Unavailable(f"no worker can read the checkpoint: {self.member.ledger.trouble}")
-        if self.rounds and half_say(LATE, notes, len(crew)):
-            self.copies += 1
-            self.reset_clock()
+        self._choose_readers()
         return self
 
     def _make_plan(self, holders: Mapping[int, str]) -> None:
@@ -171,7 +213,7 @@ class Loading(Stage):
         else:
             self._index += data
         self.done[file.number] += len(data)
-        self.member.waited = 0.0
+        self.member.note_progress()
         self.reset_clock()
 
     def _prepared(self) -> tuple[Layout, Sequence[Buffer]]:
@@ -188,13 +230,16 @@ class Loading(Stage):
                 layout.scatter(file, 0, self._fetch(file), buffers)
         self.member.state.loaded()
 
-    def _read(self, file: File) -> futures.Future[memoryview]:
-        member = self.member
-        return background.start(member.patiently, member.folder.read, self.checkpoint["name"], file)
+    def _read(self, file: File) -> memoryview:
+        member, began = self.member, time.monotonic()
+        data = member.patiently(member.folder.read, self.checkpoint["name"], file)
+        if file.number:
+            self._took = max(self._took or 0.0, time.monotonic() - began)
+        return data
 
     def _fetch(self, file: File) -> memoryview:
         try:
-            return self._read(file).result(10 * self.deadline)
+            return background.start(self._read, file).result(self.member.overdue)
         except (OSError, Damaged, futures.TimeoutError) as error:
             raise Unavailable(
                 f"{self.member.name} joined during a resume, and cannot read what it missed: "

@@ -31,6 +31,7 @@ from ringsum.checkpoints.stage import (
     Stage,
     Unseen,
     half_say,
+    peers_say_late,
 )
 
 logger = logging.getLogger("ringsum")
@@ -99,11 +100,11 @@ class Writing(Stage):
 
     def _own_note(self) -> Note:
         if not (snapshot := self.member.snapshot):
-            return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
+            return Note(NOT_WRITTEN | NOT_SPARED | self._late_without_a_share())
         if not snapshot.digest.done():
             return Note()
         if snapshot.is_spoilt:
-            return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
+            return Note(NOT_WRITTEN | NOT_SPARED | self._late_without_a_share())
         flags, body = 0, bytes.fromhex(snapshot.digest.result())
         for future, good, bad in (self._own, WROTE, NOT_WRITTEN), (self._spare, SPARED, NOT_SPARED):
             if future and future.done():
@@ -111,16 +112,25 @@ class Writing(Stage):
                 if error and not flags & NOT_FINITE:
                     flags |= NOT_FINITE * isinstance(error, NotFinite)
                     body = body[:_DIGEST_BYTES] + f"{error!s:.500}".encode(errors="replace")
-        if flags & WROTE or (not self._own and self.member.name not in self.member.ledger.sick):
-            # Storage that is slow for all is not late, so the deadline grows with our own time.
-            took = self._own.result() if self._own else 0.0
-            flags |= self.late_after(self.deadline + 2 * took)
+        if self._own and flags & WROTE:
+            flags |= self.late_after(self.patience(self._own.result()))
+        elif not self._own and self.member.name not in self.member.ledger.sick:
+            flags |= self._late_without_a_share()
         return Note(flags, body)
+
+    def _late_without_a_share(self) -> int:
+        return self.late_after(self.blind_patience if self.agreed else self.deadline)
+
+    def _is_late(self, notes: Mapping[str, Note], crew: Set[str]) -> bool:
+        well = crew - {*self.member.ledger.sick}
+        if not self.agreed:  # A hash needs no storage, so any member can judge that.
+            return half_say(LATE, notes, len(well))
+        failed = {name for name, note in notes.items() if note.flags & NOT_WRITTEN}
+        return peers_say_late(notes, (well & {*self.writers}) - failed)
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         self._hear(notes, crew)
-        sick = set(self.member.ledger.sick)
-        if half_say(LATE, notes, len(crew - sick)):
+        if self._is_late(notes, crew):
             self.lateness += 1
             self.reset_clock()
         self._compare(crew, news)
@@ -246,7 +256,7 @@ class Confirming(Poll):
         member = self.member
         self._files = member.files if member.snapshot else []
         self._last, self._serial = member.ledger.last, member.ledger.serial
-        member.snapshot = None
+        member.drop_snapshot()
 
     def perform(self) -> tuple[int, int, int, int]:
         member, log = self.member, self.member.folder.log
@@ -302,6 +312,7 @@ class Confirming(Poll):
 
     def _look_for(self, file: File) -> None:
         stat = self.member.folder.storage.stat(path := file.path(self.save["name"]))
+        self.answered_at = time.monotonic()
         if stat is None or stat.size != file.size:
             raise Unseen(f"it does not see all of {path}")
 
@@ -322,7 +333,7 @@ def _try_again(member: Member, save: Mapping[str, Any], reason: str) -> Stage:
     ledger.wanted = sorted({*(ledger.wanted or ()), *save["tags"]})
     ledger.failures += 1
     member.retention.abandon(save["name"], ledger.serial, member.files)
-    member.snapshot = None
+    member.drop_snapshot()
     logger.log(
         logging.WARNING if member.leads else logging.DEBUG,
         "%s: the checkpoint of step %d has failed, since %s. The job will save again. %s",

@@ -7,6 +7,7 @@ and the results of I/O, which reach the others through that member's note.
 
 import json
 import logging
+import math
 import threading
 import time
 from collections import Counter
@@ -28,7 +29,9 @@ from ringsum.core.storage import may_pass
 
 logger = logging.getLogger("ringsum")
 
-LATE, OVERDUE, WELL, WROTE, NOT_WRITTEN, SPARED, NOT_SPARED, NOT_FINITE = (1 << n for n in range(8))
+LATE, WAITED, WELL, WROTE, NOT_WRITTEN, SPARED, NOT_SPARED, NOT_FINITE = (1 << n for n in range(8))
+PATIENT = WROTE
+"""In a poll: this member has seen that the storage is only slow."""
 _ROUNDS_BEFORE_LATE = 3
 _MOST_FAILURES = 4
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.1, 5.0
@@ -88,6 +91,8 @@ class Ledger:
     """The tags of a save that has yet to begin."""
     failures: int = 0
     """Of saves, in a row."""
+    waited: int = 0
+    """In hundredths of the time until it is overdue. So it outlives the members that counted it."""
     has_disagreed: bool = False
     """Members have had different hashes at a save, so they no longer work while they hash."""
     sick: list[str] = field(default_factory=list)
@@ -133,6 +138,15 @@ class Member:
     def leads(self) -> bool:
         """A replica's other processes follow every stage, but only hash and write their files."""
         return not self.replica or not self.replica.rank
+
+    def note_progress(self) -> None:
+        self.waited = self.ledger.waited = 0
+
+    def drop_snapshot(self) -> None:
+        """Its uploads would only slow the storage down."""
+        if self.snapshot:
+            self.snapshot.is_given_up = True
+        self.snapshot = None
 
     def well_first(self, names: Set[str]) -> list[str]:
         return sorted(names, key=lambda name: (name in self.ledger.sick, name))
@@ -202,10 +216,25 @@ class Stage:
     def deadline(self) -> float:
         return self.member.deadline * (1 << min(self.member.ledger.failures, 4))
 
+    def patience(self, took: float) -> float:
+        """Of a member that has done the same work. Storage that is slow for all is not late."""
+        return self.deadline + 2 * took
+
+    @property
+    def blind_patience(self) -> float:
+        """Of a member that has no part in the work, such as one that has joined since."""
+        return max(self.deadline, self.member.overdue / 10)
+
 
 def half_say(flag: int, notes: Mapping[str, Note], voters: int) -> bool:
     """One member's clock decides nothing: it may have been paused."""
     return 2 * sum(bool(note.flags & flag) for note in notes.values()) >= max(voters, 1)
+
+
+def peers_say_late(notes: Mapping[str, Note], peers: Set[str]) -> bool:
+    """Only those with the same work can tell slow from hung. Others judge one that has no peer."""
+    heard = {name: note for name, note in notes.items() if name in peers or len(peers) < 2}
+    return half_say(LATE, heard, len(peers))
 
 
 @dataclass
@@ -217,11 +246,15 @@ class Poll(Stage):
     answers: dict[str, Any] = field(default_factory=dict, kw_only=True)
     errors: dict[str, list[str]] = field(default_factory=dict, kw_only=True)
     """Each one's kind and message."""
+    lateness: int = field(default=0, kw_only=True)
     is_patient = True
 
     def __post_init__(self) -> None:
         super().__post_init__()
         self._future: Future[bytes] | None = None
+        self._took = 0.0
+        self.answered_at = -math.inf
+        """When the storage last answered this member, in a `perform` of many requests."""
 
     def perform(self) -> Any:
         """Runs on another thread, and returns JSON."""
@@ -233,11 +266,18 @@ class Poll(Stage):
             self._future = background.start(self._answer)
 
     def note(self) -> Note:
-        if self._future and not self._future.done():
-            return Note()
-        is_new = self._future and not self._has_answered(self.member.name)
-        body = self._future.result() if self._future and is_new else b""
-        return Note(self.late_after(self.deadline), body)
+        if self.member.name not in self.candidates:
+            return Note(self.late_after(self.blind_patience))
+        if not self._future:  # It cannot tell slow from hung, so it waits ever longer.
+            return Note(self.late_after(self.deadline * 2**self.lateness))
+        if not self._future.done():
+            is_answered = time.monotonic() - self.answered_at < self.deadline
+            return Note(PATIENT * (is_answered and not self.answers))
+        body = b"" if self._has_answered(self.member.name) else self._future.result()
+        return Note(self.late_after(self.patience(self._took)) or PATIENT, body)
+
+    def is_late(self, notes: Mapping[str, Note], crew: Set[str]) -> bool:
+        return peers_say_late(notes, crew & {*self.candidates})
 
     def gather(self, notes: Mapping[str, Note], crew: Set[str]) -> list[str]:
         """Takes in a round's answers, and returns the members that still owe one."""
@@ -255,8 +295,12 @@ class Poll(Stage):
         """
         owing = self.gather(notes, crew)
         awaited = self.candidates[self.asked - 2 if self.answers else 0 : self.asked]
-        if {*owing} & {*awaited} and not half_say(LATE, notes, len(crew)):
-            return False
+        if {*owing} & {*awaited}:
+            if any(note.flags & PATIENT for note in notes.values()) or not self.is_late(
+                notes, crew
+            ):
+                return False
+            self.lateness += 1
         is_hopeless = self.asked >= len(self.candidates) or len(self.errors) >= _MOST_FAILURES
         if len(self.answers) >= 2 or is_hopeless:
             self.blame(owing)
@@ -286,8 +330,10 @@ class Poll(Stage):
         return name in self.answers or name in self.errors
 
     def _answer(self) -> bytes:
+        began = time.monotonic()
         try:
             answer = self.member.patiently(self.perform) if self.is_patient else self.perform()
+            self._took = time.monotonic() - began
             return json.dumps([True, answer], separators=(",", ":")).encode()
         except Exception as error:
             return json.dumps([False, [type(error).__name__, f"{error!s:.4000}"]]).encode()

@@ -20,6 +20,7 @@ from ringsum.core.ring import Purpose, Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
+from ringsum.job.interval import Interval
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.machine import Machine
@@ -73,7 +74,7 @@ class Rounds:
         self._unheard = 0
         """Its tries at a batch since one was last on time, and its reports between them."""
         self._copies = 0
-        self._save_began = time.monotonic()
+        self._interval = Interval(recipe.save_every.seconds)
         self._awaits_leavers_until: float | None = None
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
@@ -202,8 +203,9 @@ class Rounds:
         self._report_log(note)
         self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
-        is_time_to_save = time.monotonic() - self._save_began > self._recipe.save_every.seconds
-        if is_time_to_save and not self._is_held:
+        if seat_of(exchange.ring.name, self._recipe.rank) == self._course.scribe:
+            self._interval.report(note)
+        if self._interval.has_passed and not self._is_held:
             note.flags |= Flag.SAVE  # Clocks differ, so the first that is due asks for all.
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
@@ -267,12 +269,13 @@ class Rounds:
             machine.log.add(differs=name, warning=f"{name} takes a copy of the state: {why}")
         notes.ignore(wrong)
 
+        self._interval.follow(notes)
         self.is_applying = True
         try:
             if news.started:
                 machine.start(news.started, ring)
                 course.largest_crew = 0
-                self._save_began = time.monotonic()
+                self._interval.restart()
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -286,7 +289,7 @@ class Rounds:
         self._save_if_halved(len(crew))
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
-            ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
+            ring.note_save(news.confirmed.name, self._interval.seconds)
         self._follow_saves(ring, news)
         course.round += 1
         course.awaits_log = not course.is_pausing and bool(notes.details("far behind"))
@@ -306,7 +309,7 @@ class Rounds:
         is_to_be_exact = PAUSED in tags or (self._recipe.exact_saves and not course.is_pausing)
         if is_to_be_exact and not (follows_owed or ring_state["exact"]):
             return ring.request_owed_round()
-        self._save_began = time.monotonic()
+        self._interval.restart()
         with machine.saving(ring_state) as info:
             info["workers"] = self._watchdog.workers
             machine.log.note_save()
@@ -398,10 +401,11 @@ class Rounds:
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
         terms = self._machine.terms.encoded()
-        return b"\n".join([terms, self._machine.log.owed(), header]), buffers
+        parts = [terms, self._machine.log.owed(), b"%d" % self._interval.told, header]
+        return b"\n".join(parts), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        terms, self._owed, header = header.split(b"\n", 2)
+        terms, self._owed, self._told, header = header.split(b"\n", 3)
         self._machine.terms.check(terms)
         # Whatever this worker has made for the round under way is of the state that now goes.
         self._note = b""
@@ -412,6 +416,7 @@ class Rounds:
     def loaded(self) -> None:
         self._checkpoints.loaded()
         self._machine.log.take_over(self._owed)
+        self._interval.restart(int(self._told))
 
 
 def _is_alone(options: Mapping[str, Any]) -> bool:

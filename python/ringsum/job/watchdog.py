@@ -83,22 +83,28 @@ class Watchdog:
     def _look(self) -> None:
         try:
             newest, is_ours = self._checkpoints.peek()
+            if not newest or FINAL not in newest.tags:
+                return
+            last = self._checkpoints.folder.log.last()
         except Exception as error:  # The run's opening will name whatever is wrong with the folder.
             logger.debug("cannot read the checkpoints' folder: %r", error)
-            return
-        if not newest or FINAL not in newest.tags:
             return
         info = newest.info
         if is_ours and self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):
             self._final = newest
         elif info.get("workers", self.workers) != self.workers:
-            self._judge_another_size(newest)
+            has_gone_on = last.number > newest.entry and last.kind != "rollback"
+            self._judge_another_size(newest, has_gone_on=has_gone_on)
 
-    def _judge_another_size(self, final: Checkpoint) -> None:
-        """The script's end or settings differ, by its user's wish or only through WORLD_SIZE."""
-        if "steps" in self._recipe.accept:
+    def _judge_another_size(self, final: Checkpoint, *, has_gone_on: bool) -> None:
+        """The script's end or settings differ, by its user's wish or only through WORLD_SIZE.
+
+        If a launch `has_gone_on` from that checkpoint, the wish is known.
+        """
+        accept = self._recipe.accept
+        if "steps" in accept or (has_gone_on and "finished" not in accept):
             return
-        if "finished" in self._recipe.accept or is_restart():
+        if "finished" in accept or is_restart():
             self._final = final
         else:
             self.refusal = (

@@ -9,6 +9,7 @@ from crews import launch  # noqa: F401
 from job_scripts import Script, check_each_item_once, variant
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
+from ringsum.core.storage import Disk
 from support import until
 
 STEP, LOST = 7, ("w2", "w3")
@@ -24,12 +25,30 @@ class Halved(Script):
             until(Path("struck").exists)
 
 
-def lose_half(launch, number, script=Halved):
-    crew = launch(script, 4)
+class SlowlySaved(Halved):
+    """The storage takes no slice of the survivors' step until it is told to."""
+
+    def add_tasks(self):
+        def create(disk, name, data):
+            if name.startswith(f"step-{STEP:08}") and "slice" in name:
+                Path(f"uploads-{self.name}").touch()
+                until(Path("stored").exists)
+            return usual(disk, name, data)
+
+        usual, Disk.create = Disk.create, create
+
+
+def strike(launch, number, script, **environment):
+    crew = launch(script, 4, **environment)
     crew.wait_for(lambda: sum(each["step"] == STEP - 1 for each in crew.events("update")) == 4)
     for name in LOST:
         crew.signal(name, number)
     (crew.folder / "struck").touch()
+    return crew
+
+
+def lose_half(launch, number, script=Halved):
+    crew = strike(launch, number, script)
     crew.wait_for(lambda: all(SAVED in crew.output(name) for name in ("w0", "w1")))
     return crew
 
@@ -106,6 +125,27 @@ def test_a_ring_that_heals_goes_on_as_it_was_and_removes_the_survivors_save(laun
     assert not leftovers(crew.folder / "exp")
 
 
+def test_survivors_give_restarts_their_copy_while_they_save(launch):
+    crew = strike(launch, SIGKILL, SlowlySaved, RINGSUM_SAVE_DEADLINE="100")
+    crew.wait_for(lambda: len([*crew.folder.glob("uploads-*")]) == 2)
+    for name in LOST:
+        crew.start(name)
+    crew.reach(STEP + 1)
+    (crew.folder / "stored").touch()
+    check_each_item_once(crew.ends(), epochs=3)
+
+
+def test_survivors_neither_end_nor_say_that_they_are_stuck_while_they_save(launch, tmp_path):
+    script = variant(SlowlySaved, options=Halved.options | {"quorum_timeout": 1})
+    environment = {"RINGSUM_SAVE_DEADLINE": "1", "_RINGSUM_REPORTS": str(tmp_path)}
+    crew = strike(launch, SIGKILL, script, **environment)
+    crew.wait_for(lambda: all("still trying" in crew.output(name) for name in ("w0", "w1")))
+    assert not [*tmp_path.glob("stuck-*")]
+    (crew.folder / "stored").touch()
+    crew.codes()
+    assert Folder(crew.folder / "exp").find().step == STEP
+
+
 def test_a_rollback_rules_the_survivors_save_out(launch):
     class SavedOnce(Halved):
         options = Halved.options | {"save_every": None}
@@ -134,3 +174,17 @@ def test_a_save_by_time_comes_between_steps_and_no_sooner_than_asked(launch):
     *saved, _ = (each.step for each in Folder(crew.folder / "exp").checkpoints())
     assert saved == sorted({*saved})
     assert len(saved) <= (max(updates.values()) - min(updates.values())) / 0.5 + 2
+
+
+def test_a_save_by_time_comes_though_no_worker_lives_for_that_long(launch):
+    crew = launch(variant(Script, epochs=None, options={"save_every": "12s"}))
+    crew.reach(1)
+    began, restarts = time.monotonic(), 0
+    while not Folder(crew.folder / "exp").checkpoints():
+        assert restarts < 12 or time.monotonic() - began < 48
+        crew.signal(name := f"w{restarts % 3}", SIGKILL)
+        crew.code(name)
+        crew.start(name)
+        crew.wait_until_it_counts(name)
+        restarts += 1
+        time.sleep(0.5)

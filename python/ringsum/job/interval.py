@@ -15,9 +15,9 @@ class Interval:
         self._length = length
         self.restart()
 
-    def restart(self, told: int = 0) -> None:
+    def restart(self, told: float = 0.0) -> None:
         self.told = told
-        """Whole seconds, and the same on every worker."""
+        """In seconds. It is the same on every worker."""
         self._began = time.monotonic() - told
 
     @property
@@ -29,7 +29,7 @@ class Interval:
         return self.seconds > self._length
 
     def report(self, note: Note) -> None:
-        if math.isfinite(self._length) and (seconds := int(self.seconds)) > self.told:
+        if math.isfinite(self._length) and (seconds := int(10 * self.seconds) / 10) > self.told:
             note.details[_KEY] = seconds
 
     def follow(self, notes: Notes) -> None:

@@ -401,7 +401,7 @@ class Rounds:
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
         terms = self._machine.terms.encoded()
-        parts = [terms, self._machine.log.owed(), b"%d" % self._interval.told, header]
+        parts = [terms, self._machine.log.owed(), b"%r" % self._interval.told, header]
         return b"\n".join(parts), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
@@ -416,7 +416,7 @@ class Rounds:
     def loaded(self) -> None:
         self._checkpoints.loaded()
         self._machine.log.take_over(self._owed)
-        self._interval.restart(int(self._told))
+        self._interval.restart(float(self._told))
 
 
 def _is_alone(options: Mapping[str, Any]) -> bool:

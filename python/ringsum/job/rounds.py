@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
 from ringsum.core.buffers import Buffer
@@ -94,13 +94,14 @@ class Rounds:
             except Error as error:
                 if isinstance(error, JobError):
                     raise
-                if not (final := self._watchdog.final()):
+                if not (final := self._watchdog.final() or self._watchdog.paused):
                     if isinstance(error, Cancelled):
                         raise _paused("its ring does not answer, so it goes", _SIGNALLED) from None
                     raise
-        if self._ending == PAUSED:
+        if self._ending == PAUSED or (final and FINAL not in final.tags):
             report_paused()
-            raise _paused(f"the job has saved step {self._course.step}, and paused", LOST)
+            step = (final or self._course).step
+            raise _paused(f"the job has saved step {step}, and paused", LOST)
         if final:
             folder = self._checkpoints.folder
             logger.warning(
@@ -155,11 +156,33 @@ class Rounds:
             self._watchdog.cancel = exchange.ring.cancel
             self._watchdog.is_in_a_live_ring = exchange.ring.is_in_a_live_ring
             self._watchdog.is_stuck = lambda: exchange.is_stuck
+            self._watchdog.has_missed = self._has_missed
             self._checkpoints.open(exchange.ring)
+            self._make_rounds(exchange)
+
+    def _make_rounds(self, exchange: Exchange) -> None:
+        view, sends_off = self._replica and self._replica.exchange.ring, self._watchdog.sends_off
+        if ring := view.real if view else exchange.ring:
+            self._watchdog.watch_for_a_signal(lambda: ring.name not in ring.members)
+        try:
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
+        except Cancelled:
+            if view.call("a signal", lambda _: sends_off.is_set()) if view else sends_off.is_set():
+                self._leave(exchange)
+            raise
+
+    def _leave(self, exchange: Exchange) -> NoReturn:
+        exchange.abandon()
+        exchange.ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # The signal's sender sets a limit.
+        raise _paused(f"the job goes on without {exchange.ring.name}", _SIGNALLED)
+
+    def _has_missed(self, pause: Checkpoint) -> bool:
+        """The job may also have resumed from it."""
+        course = self._course
+        return self._checkpoints.is_ready and pause.step + course.is_pausing > course.step
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
@@ -372,9 +395,7 @@ class Rounds:
             course.is_pausing = True
             self._checkpoints.want()
         if not course.is_pausing and may_leave and not self._machine.is_done:
-            exchange.abandon()
-            ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # Whoever has sent the signal sets a limit.
-            raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
+            self._leave(exchange)
 
     def _follow_saves(self, ring: Ring, news: News) -> None:
         course = self._course

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from ringsum.checkpoints import Checkpoint, Checkpoints
+from ringsum.checkpoints.log import SURVIVORS
 from ringsum.core.launchers import is_restart
 from ringsum.job.recipe import Recipe
 from ringsum.job.requests import Requests
@@ -19,6 +20,7 @@ FINAL, PAUSED = "final", "paused"
 _SECONDS_OF_QUIET = 2.0
 _SECONDS_FOR_THE_FOLDER = 10.0
 _SECONDS_AFTER_A_SIGNAL = 60.0
+_SECONDS_TO_HEAR_A_SIGNAL = 0.25
 
 
 class Watchdog:
@@ -27,13 +29,16 @@ class Watchdog:
     def __init__(self, checkpoints: Checkpoints, recipe: Recipe, requests: Requests) -> None:
         self._checkpoints, self._recipe, self._requests = checkpoints, recipe, requests
         self._final: Checkpoint | None = None
+        self.paused: Checkpoint | None = None
+        """What the job has paused with, without this worker. `final` looks for it."""
+        self.has_missed: Callable[[Checkpoint], bool] = lambda _: False
         self.workers = 1
         """How many this launch has."""
         self.refusal = ""
         """Why `final` could not tell whether the job is to go on."""
         self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
-        self.gives_up = threading.Event()
+        self.gives_up, self.sends_off = threading.Event(), threading.Event()
         self.cancel: Callable[[], None] = lambda: None
         """Ends the ring's call that is under way."""
         self.is_in_a_live_ring: Callable[[], bool] = lambda: False
@@ -66,6 +71,17 @@ class Watchdog:
     def __exit__(self, *_: object) -> None:
         self._is_closed.set()
 
+    def watch_for_a_signal(self, is_outside: Callable[[], bool]) -> None:
+        """No round carries an outsider's notes, so its call is ended, for it to leave by itself."""
+
+        def watch() -> None:
+            while not self._is_closed.wait(_SECONDS_TO_HEAR_A_SIGNAL):
+                if self._requests.seconds_since_signal and is_outside():
+                    self.sends_off.set()
+                    return self.cancel()
+
+        threading.Thread(target=watch, name="ringsum-signals", daemon=True).start()
+
     def _watch(self) -> None:
         quiet = 0.0
         # Looks grow rarer, since a thousand workers may be waiting to join.
@@ -76,18 +92,26 @@ class Watchdog:
                 min(waited, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
             )
             is_cut_off = quiet > _SECONDS_OF_QUIET and not self.is_in_a_live_ring()
-            if (is_told_to_go and self.is_stuck()) or (is_cut_off and self.final()):
+            if (is_told_to_go and self.is_stuck()) or (
+                is_cut_off and (self.final() or self.paused)
+            ):
                 self.gives_up.set()
                 self.cancel()
 
     def _look(self) -> None:
         try:
             newest, is_ours = self._checkpoints.peek()
-            if not newest or FINAL not in newest.tags:
+            if not newest or not {FINAL, PAUSED} & {*newest.tags}:
                 return
             last = self._checkpoints.folder.log.last()
         except Exception as error:  # The run's opening will name whatever is wrong with the folder.
             logger.debug("cannot read the checkpoints' folder: %r", error)
+            return
+        # A survivors' save does not end a pause, whose ring may yet make the exact one.
+        is_a_pause = PAUSED in newest.tags and SURVIVORS not in newest.info
+        if is_ours and is_a_pause and self.has_missed(newest):
+            self.paused = newest
+        if FINAL not in newest.tags:
             return
         info = newest.info
         if is_ours and self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):

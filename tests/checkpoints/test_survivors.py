@@ -42,6 +42,13 @@ def test_a_rollback_sets_it_aside_and_another_returns_to_it(launch, location, sh
     assert_at(launch().start()[0].arrays, 20)
 
 
+def test_one_with_a_file_cut_short_is_passed_over(launch, location, short_lease):
+    launch().start().save(10).survive(20, [0]).kill()
+    next(location.glob("step-00000020-*/slice-*")).write_bytes(b"half")
+    assert Folder(location).find().step == 10
+    assert_at(launch().start()[0].arrays, 10)
+
+
 def test_a_job_that_survivors_have_ended_is_seen_to_have_ended(launch):
     launch().start().save(10).survive(20, [0], "final").kill()
     newest, is_ours = launch().any.peek()

@@ -287,7 +287,9 @@ class Checkpoints:
 
     def peek(self) -> tuple[Checkpoint | None, bool]:
         """The folder's newest checkpoint, and whether this same job saved it."""
-        if not (newest := (last := self.folder.checked_last()).newest()):
+        self.folder.check_log(stored := self.folder.log.last())
+        last = self.folder.with_offer(stored, at_a_glance=True)  # A thousand workers may look.
+        if not (newest := last.newest()):
             return None, False
         return newest, self.folder.log.entry_of(newest, last).identity == self._member.identity
 

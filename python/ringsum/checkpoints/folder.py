@@ -47,13 +47,9 @@ class Folder:
         """What the folder holds, for every reader. It is not always stored in the log yet."""
         return self.with_offer(self.log.last())
 
-    def checked_last(self) -> Entry:
-        self.check_log(stored := self.log.last())
-        return self.with_offer(stored)
-
-    def with_offer(self, stored: Entry) -> Entry:
+    def with_offer(self, stored: Entry, *, at_a_glance: bool = False) -> Entry:
         """That entry, or the next if survivors have saved since."""
-        offer = self._offers.latest(stored)
+        offer = self._offers.latest(stored, at_a_glance=at_a_glance)
         return offer.entry_after(stored) if offer else stored
 
     def adopt(self, stored: Entry, last: Entry) -> None:
@@ -73,7 +69,8 @@ class Folder:
 
     def find(self, which: int | str | None = None) -> Checkpoint:
         """By its step, tag or name, or else the newest. One that is set aside comes last."""
-        found = self._choose(self.checked_last().kept, which)
+        self.check_log(stored := self.log.last())
+        found = self._choose(self.with_offer(stored).kept, which)
         if found.is_set_aside and which in found.tags:
             logger.warning("%s is %s, which a rollback has set aside", which, found.name)
         return found

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 
+from ringsum.checkpoints import background
 from ringsum.checkpoints.layout import File, digest_of
 from ringsum.checkpoints.log import Checkpoint, Entry, place_of, round_of
 from ringsum.core.storage import Storage, Unlistable
 
 _FOLDER = "_ringsum/survivors"
+_LOOKERS = 32
 
 
 @dataclass(frozen=True)
@@ -56,9 +58,10 @@ class Offers:
     def is_marked_whole(self, offer: Offer) -> bool:
         return self._storage.stat(_path(offer, "whole")) is not None
 
-    def latest(self, last: Entry) -> Offer | None:
-        """Of those that are whole, and follow that entry."""
-        return next((it for it in self.listed() if it.follows(last) and self._is_whole(it)), None)
+    def latest(self, last: Entry, *, at_a_glance: bool = False) -> Offer | None:
+        """Of those that are whole, and follow that entry. A glance takes listed files for whole."""
+        following = (offer for offer in self.listed() if offer.follows(last))
+        return next((offer for offer in following if self._is_whole(offer, at_a_glance)), None)
 
     def secure(self, offer: Offer) -> bool:
         """Returns whether it is whole, and its run can no longer drop it."""
@@ -88,12 +91,19 @@ class Offers:
         files = [File(*each) for each in read["files"]]
         return replace(offer, checkpoint=Checkpoint(**read["checkpoint"]), files=files)
 
-    def _is_whole(self, offer: Offer) -> bool:
+    def _is_whole(self, offer: Offer, at_a_glance: bool = False) -> bool:
+        def look_for(file: File) -> None:
+            stat = self._storage.stat(file.path(offer.checkpoint.name))
+            if stat is None or stat.size != file.size:
+                raise FileNotFoundError
+
         if self._is_condemned(offer) or not self.is_marked_whole(offer):
             return False
-        # Every worker that waits for its ring looks, and one listing saves it a request a file.
-        seen = {*self._children(name := offer.checkpoint.name)}
-        return all(file.name in seen or self._storage.stat(file.path(name)) for file in offer.files)
+        seen = {*self._children(offer.checkpoint.name)} if at_a_glance else set()
+        with suppress(FileNotFoundError):
+            background.for_each(look_for, [f for f in offer.files if f.name not in seen], _LOOKERS)
+            return True
+        return False
 
     def _is_condemned(self, offer: Offer) -> bool:
         return (fate := self._storage.stat(_fate(offer))) is not None and not fate.size

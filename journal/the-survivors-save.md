@@ -14,15 +14,20 @@ theirs would take the number of that majority's next one.
 A committed step is final, so the survivors' state is a true past of their run, whoever else lives.
 
 1. **Write.** A `Job` whose ring has refused a step asks it for the survivors: those within reach that have the same last step. They
-   write the files of an ordinary checkpoint, with no round. The files are cut as for the last crew, so survivors that disagree on who is left still write the same ones. Each takes every n-th share, and after each deadline its neighbour's too.
+   write the files of an ordinary checkpoint, with no round. Each copies its shares on the caller's thread, uploads them in the background, and goes back to its ring. The files are cut as for the last crew, so survivors that disagree on who is left still write the same ones. Each takes every n-th share, and after each deadline its neighbour's too.
    The first survivor first writes the training log's last records, since their scribe may be dead, and a resume would not make them again.
 2. **Agree.** Each file is named by its hash. The first four survivors each try to create an *offer*, which lists all files and is named
-   by their hashes. One that finds it there has the same state as another. It waits until all files exist, and then creates the mark *whole*. A lone survivor does both.
-3. **Adopt.** The next launch, once it has found the lease lapsed, appends the entry that the run itself would have written, and then its claim.
-   It does so only if the log's last entry is of that run, and has a lower serial. So a rollback, another launch or a later save each
-   rule it out, by the test that a late confirmation already had to pass. From there on it is an ordinary checkpoint.
-4. **Remove.** An offer goes, with its files, when the log has passed its serial. No launch can adopt it then, so the two cannot race.
-   An adopted save has its forerunner's ordinal, so it takes none of `keep`'s places, and goes at the next checkpoint unless it has a tag.
+   by their hashes. One that reads another's name in it has the same state as that one. It waits until all files exist, and then creates the mark *whole*. A lone survivor does both.
+3. **Read.** Every reader takes the latest whole offer for the log's next entry (`Folder.last`). It does so only if the log's last entry is of that run, and is of an earlier save.
+   So a rollback, another launch or a later save each rule it out.
+4. **Adopt.** A launch or rollback that has passed its checks appends that entry, and then its own. From there on the log has it, with an ordinal of its own, and the claim thins as a save would.
+   A launch may die between the two. So a woken run's confirmation compares the entry's name and files, and saves again if they are another's. An offer's folder names its round, so it shares no file with an ordinary save.
+5. **Remove.** An offer goes, with its files, when the log has passed it. Before that, its run drops all but the latest whole one, when survivors begin or end a save and when an ordinary save fails.
+   The dropper and an adopter both create the offer's *fate* first, and only the one who created it goes on.
+
+At 02a09384 only a launch read the offers, and adopted one before its own checks. That lost confirmed saves: see [the false confirmation](bugs/a-final-save-is-confirmed-and-is-not-in-the-log.md).
+`tests/checkpoints/test_folders_at_random.py` draws launches, refusals, survivors' saves, rollbacks, forks and purges against a plain model. All 12 of its seeds fail at 02a09384.
+It also found a hole in the first form of this design: after a launch had died between its two entries, the woken run's next survivors' save had the adopted one's serial, and was passed over. Offers are now ordered by round.
 
 ## What it gains
 
@@ -36,14 +41,15 @@ Reading that checker showed what I had missed: the training log's last records d
 
 - **A short ring that commits notes only.** The save's stages would run unchanged. But it is a second kind of ring beside a majority that may live, in the protocol's most delicate part.
 - **Resume straight from the offer.** Then rollbacks, exports, retention and the check for mixed copies would each need a second case.
-- **One offer for each run, replaced by later ones.** Whoever replaces it must remove the older files, while a launch may be adopting them.
-- **Save on another thread, while the caller waits in the ring.** The script's `state_dict` would run off its thread, and a step could commit under it.
+- **An ordinary save as soon as the ring goes on**, which would sweep the offer. Six short freezes would then add six checkpoints, of which the default `keep` holds five. That fills the same disk, and pushes out the saves that the user asked for.
+- **Take the snapshot on another thread too.** The script's `state_dict` would run off its thread, and a step could commit under it.
 
 ## Limits
 
 - Under an eighth of the crew do not save. Each would have to copy much of the state, and one worker that is cut off from a healthy job would do so for nothing.
 - A lone survivor's bits are compared with nobody's.
 - A step whose commit none of the survivors has heard is done again. So are all, if the survivors are killed before their ring has refused a step.
-- Each time that a ring sticks at a new step, one more save lies in the folder until the next checkpoint.
+- Up to two survivors' saves lie in the folder beside the kept checkpoints: the last whole one, and one that is being written.
+- On storage that hangs, the survivors put the launcher's restart off for `RINGSUM_SAVE_OVERDUE`.
 - Sharded replicas do not save: all processes would have to take part, and only the first hears of the refusal.
 - The survivors' residuals are written off with those of the dead, since an owed round needs a ring.

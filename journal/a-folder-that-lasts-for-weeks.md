@@ -9,4 +9,4 @@ A reading of the storage code against a job of several weeks on 1,000 workers fo
 | Keys that the script had renewed were never used. | After a refusal, the request is tried once with the credentials that the environment now has. | Following the whole environment would send checkpoints to another endpoint as soon as the script set one for its own data. |
 | A mounted bucket has no hard links, and the job used up its restarts without naming that. | The probe refuses it for good, by name. | `O_EXCL` would let a reader see half a file. |
 
-The lease still rewrites one key each second, which throttles a versioned bucket within weeks. A key that changes with the log's last entry would race with each save, and could have a live run taken for dead. The guide asks for a rule that expires old versions instead.
+The lease [takes a new key every hour](bugs/a-lease-throttles-a-versioned-bucket.md). A key that changes with the log's last entry would race with each save, and could have a live run taken for dead.

@@ -46,7 +46,7 @@ Reading that checker showed what I had missed: the training log's last records d
 
 ## Limits
 
-- Under an eighth of the crew do not save. Each would have to copy much of the state, and one worker that is cut off from a healthy job would do so for nothing.
+- [Too few survivors](bugs/some-survivors-cannot-save.md) do not save.
 - A lone survivor's bits are compared with nobody's.
 - A step whose commit none of the survivors has heard is done again. So are all, if the survivors are killed before their ring has refused a step.
 - Up to two survivors' saves lie in the folder beside the kept checkpoints: the last whole one, and one that is being written.

@@ -1,8 +1,10 @@
 """A mount may show the others' writes, and yet keep its own to itself, as an overlay does."""
 
+import pytest
 from open_bugs import given, is_open
 from ringsum.checkpoints.log import LOG
 from ringsum.core.storage import Disk
+from simulated_run import assert_readable
 
 
 class Overlay:
@@ -19,8 +21,8 @@ class Overlay:
         return call
 
 
-@is_open("a-private-log-is-trusted")
-def test_a_run_saves_though_one_worker_sees_entries_of_its_own(launch, location, tmp_path):
+@pytest.mark.parametrize("crew", [3, pytest.param(2, marks=is_open("a-private-log-is-trusted"))])
+def test_a_run_saves_though_one_worker_sees_entries_of_its_own(launch, location, tmp_path, crew):
     def start(workers):
         (run := launch(workers))[0].mount.storage = Overlay(location, tmp_path / "own")
         return run.start()
@@ -28,6 +30,20 @@ def test_a_run_saves_though_one_worker_sees_entries_of_its_own(launch, location,
     launch().start().save(1).close()
     start(1).close()
     given(any((tmp_path / "own").rglob("*.json")), "the lone run's claim is private")
-    (run := start(3)).begin(2)
+    (run := start(crew)).begin(2)
     run.until(lambda: run.confirmed or run.any.state_dict()["stage"][0] == "Resting")
     assert run.confirmed
+    assert run.save(3, 4) and assert_readable(location) == [1, 2, 3, 4]
+
+
+def test_a_worker_that_alone_sees_a_real_entry_still_makes_the_claim(launch, location):
+    class Stale(Disk):
+        def stat(self, name):
+            return None if name == f"{LOG}/00000003.json" else super().stat(name)
+
+    launch().start().save(1).close()
+    launch().start().close()
+    run = launch()
+    for rank in 1, 2:
+        run[rank].mount.storage = Stale(location)
+    assert run.start().save(2) and assert_readable(location) == [1, 2]

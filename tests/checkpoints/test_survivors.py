@@ -5,6 +5,7 @@ import threading
 import time
 
 import pytest
+from open_bugs import is_open
 from ringsum.checkpoints import Changed, Folder, InUse, Unavailable
 from ringsum.checkpoints.errors import Thinned
 from simulated_run import assert_at, assert_readable, warnings_in
@@ -160,6 +161,16 @@ def test_a_survivor_takes_over_the_shares_of_one_that_dies(launch, location):
     run[1].mount.fail(errno.ESRCH, lambda verb, name: True)
     run.refuse(10, [0, 1])
     assert run.survive(10, [0]) and assert_readable(location) == [10]
+
+
+def test_two_survivors_of_forty_save_in_turns_that_each_copy_a_few_shares(launch, location):
+    run = launch(40).start()
+    assert run.survive(10, [0, 1]) and assert_readable(location) == [10]
+
+
+@is_open("some-survivors-cannot-save")
+def test_the_last_survivor_of_nine_saves(launch, location):
+    assert launch(9).start().survive(10, [0]) and assert_readable(location) == [10]
 
 
 def test_survivors_of_a_run_that_has_lost_its_folder_do_not_say_saved(launch, short_lease, caplog):

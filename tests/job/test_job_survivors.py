@@ -7,6 +7,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script, check_each_item_once, variant
+from open_bugs import is_open
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
 from ringsum.core.storage import Disk
@@ -98,22 +99,35 @@ def test_the_survivors_write_the_records_that_a_dead_scribe_has_not(launch):
     assert {each["step"] for each in crew.events("log") if "loss" in each} >= {*range(1, STEP + 1)}
 
 
-def test_a_surviving_replica_saves_what_its_first_process_holds(replicas):
-    class HalvedReplicas(OnReplicas, Halved):
-        def at(self, place):
-            if (place, self.job.step, self.name) == ("loss", STEP, "w1"):
-                until(Path("struck").exists)
+class HalvedReplicas(OnReplicas, Halved):
+    def at(self, place):
+        if (place, self.job.step, self.name) == ("loss", STEP, "w1"):
+            until(Path("struck").exists)
 
-    crew = replicas(HalvedReplicas, "whole", 2)
+
+def lose_a_replica(replicas, mesh):
+    crew = replicas(HalvedReplicas, mesh, 2)
     crew.wait_for(lambda: sum(each["step"] == STEP - 1 for each in crew.events("update")) == 4)
     crew.signal("w1", SIGKILL)
     (crew.folder / "struck").touch()
+    return crew
+
+
+def test_a_surviving_replica_saves_what_its_first_process_holds(replicas):
+    crew = lose_a_replica(replicas, "whole")
     crew.wait_for(lambda: SAVED in crew.output("w0"))
     kill_all(crew)
     before = len(crew.events("update"))
     crew = replicas(HalvedReplicas, "whole", 2).ends()
     assert min(each["step"] for each in crew.events("update")[before:]) == STEP
     check_each_item_once(crew, epochs=3)
+
+
+@is_open("some-survivors-cannot-save")
+def test_a_surviving_sharded_replica_saves(replicas):
+    crew = lose_a_replica(replicas, "sharded")
+    crew.wait_for(lambda: "still trying" in crew.output("w0"))
+    assert "too few workers are left" in crew.output("w0")
 
 
 def test_a_ring_that_heals_goes_on_as_it_was_and_removes_the_survivors_save(launch):

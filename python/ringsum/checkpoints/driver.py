@@ -384,7 +384,8 @@ class Checkpoints:
         return f"{what} {self.folder.location} is overdue, after {seconds:.0f} s: {reason}"
 
     def _try_storage(self, last: int) -> None:
-        self.folder.log.read(last)
+        if self.folder.log.read(last).run != self._member.run:
+            raise OSError(f"its entry {last} of the log is not the others'")
         lease.renew(self.folder.storage, self._member.run)
 
 

@@ -1,26 +1,49 @@
-"""The file by which a run shows that it is alive. It is a courtesy: safety rests on the log."""
+"""The file by which a run shows that it is alive. It is a courtesy: safety rests on the log.
 
+A versioned bucket throttles a key that has had millions of versions. So after an hour the run's
+file only names another, which is renewed in its place, and is replaced every hour.
+"""
+
+import json
 import random
 import threading
 import time
 import uuid
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from ringsum.core.storage import Storage
 
 SECONDS = 6.0
 _CLOCK_STEP = 1.0  # S3 gives times in whole seconds.
 _WATCHERS = 4
+_RENEWALS_A_FILE = 3600
 
 
-def path(run: str) -> str:
-    return f"_ringsum/leases/{run}"
+class Lease(NamedTuple):
+    file: int = 0
+    renewals: int = 0
+    nonce: str = ""
 
 
-def renew(storage: Storage, run: str) -> bytes:
-    storage.replace(path(run), content := uuid.uuid4().hex.encode())
-    return content
+def renew(storage: Storage, run: str, seen: Lease | None = None) -> Lease:
+    seen = seen or _read(storage, run) or Lease()
+    renewals = seen.renewals + 1
+    lease = Lease(renewals // _RENEWALS_A_FILE, renewals, uuid.uuid4().hex)
+    storage.replace(_path(run, lease.file), content := json.dumps(lease).encode())
+    if lease.file != seen.file:
+        storage.replace(_path(run), content)
+        if seen.file:
+            storage.remove(_path(run, seen.file))
+    return lease
+
+
+def release(storage: Storage, run: str) -> None:
+    with suppress(OSError):  # It then lapses.
+        lease = _read(storage, run) or Lease()
+        for file in sorted({0, lease.file}):
+            storage.remove(_path(run, file))
 
 
 def is_alive(storage: Storage, run: str) -> bool:
@@ -28,10 +51,10 @@ def is_alive(storage: Storage, run: str) -> bool:
 
     The last workers of a run that has been replaced have that long to hear of it.
     """
-    if not run or (stat := storage.stat(path(run))) is None:
+    if not run or (seen := _read(storage, run)) is None:
         return False
-    began, seen = time.monotonic(), _read(storage, run)
-    renewed = began - max(_now(storage) - stat.modified - _CLOCK_STEP, 0)
+    stat, began = storage.stat(_path(run, seen.file)), time.monotonic()
+    renewed = began - (max(_now(storage) - stat.modified - _CLOCK_STEP, 0) if stat else 0)
     # Some file systems take times from their clients' clocks, so always watch for one renewal.
     renewed = max(renewed, began - SECONDS * 0.75)
     renewals = 0  # One may be a dead run's last, which a stalled store has held back.
@@ -75,22 +98,35 @@ class Renewal:
                 if watched or watches:
                     before, seen = seen, _read(self._storage, self._run)
                     if watched and seen == before and not self._is_replaced():
-                        seen, watches = renew(self._storage, self._run), True
+                        seen, watches = renew(self._storage, self._run, seen), True
             self._stopped.wait(SECONDS / 6)
         if self._releases:
-            with suppress(OSError):
-                self._storage.remove(path(self._run))
+            release(self._storage, self._run)
 
 
-def _read(storage: Storage, run: str) -> bytes | None:
-    with suppress(FileNotFoundError):
-        return bytes(storage.read(path(run)))
-    return None
+def _path(run: str, file: int = 0) -> str:
+    return f"_ringsum/leases/{run}{f'-{file}' * bool(file)}"
+
+
+def _read(storage: Storage, run: str) -> Lease | None:
+    first = _read_file(storage, _path(run))
+    return (_read_file(storage, _path(run, first.file)) or first) if first and first.file else first
+
+
+def _read_file(storage: Storage, path: str) -> Lease | None:
+    try:
+        content = bytes(storage.read(path))
+    except FileNotFoundError:
+        return None
+    with suppress(ValueError, TypeError):
+        file, renewals, nonce = json.loads(content)
+        return Lease(int(file), int(renewals), nonce)
+    return Lease(nonce=content.hex())  # Of an earlier release, or torn by a loss of power.
 
 
 def _now(storage: Storage) -> float:
-    renew(storage, name := f"clock-{uuid.uuid4().hex}")
-    stat = storage.stat(path(name))
+    storage.replace(path := _path(f"clock-{uuid.uuid4().hex}"), b"now")
+    stat = storage.stat(path)
     with suppress(OSError):  # A bucket's keys need not allow it.
-        storage.remove(path(name))
+        storage.remove(path)
     return stat.modified if stat else 0.0

@@ -4,8 +4,7 @@ import socket
 import time
 from collections import Counter
 from collections.abc import Mapping, Set
-from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import background, lease, restarts
@@ -28,6 +27,8 @@ class Sight(NamedTuple):
     machine: str
     identity: str
     last: int
+    newest: int
+    """The entry that confirmed the checkpoint to resume from."""
     misses_folder: bool
 
 
@@ -79,7 +80,8 @@ class Probing(Survey):
                 "overwrite each other. Use storage with an atomic create-if-absent"
             )
         is_missing &= NEW_FOLDER not in member.accept
-        return Sight(socket.gethostname(), member.ledger.identity, last.number, is_missing)
+        newest = checkpoint.entry if (checkpoint := last.newest()) else 0
+        return Sight(socket.gethostname(), member.ledger.identity, last.number, newest, is_missing)
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage:
         if not self.hear_all(notes, crew):
@@ -122,13 +124,20 @@ class Comparing(Survey):
                 f"machine? If nothing had been saved, set RINGSUM_ACCEPT={NEW_FOLDER}"
             )
         remove_probe(self.member)
-        last = max(sight.last for sight in sights.values())
-        return Claiming(self.member, [name for name in sights if sights[name].last == last], last)
+        names, longest = _longest_log(sights)
+        if len(names) == 1 and len(sights) > 2:
+            # Its last entries may be its mount's own. The others' claim succeeds only if they are.
+            others, usual = _longest_log({n: it for n, it in sights.items() if n not in names})
+            if len(others) > 1 and usual.newest == longest.newest:
+                return Claiming(self.member, others, usual.last, {names[0]: longest.last})
+        return Claiming(self.member, names, longest.last)
 
 
 @dataclass
 class Claiming(Poll):
     last: int
+    doubted: dict[str, int] = field(default_factory=dict)
+    """A member that alone has seen a longer log, and its length."""
 
     @property
     def deadline(self) -> float:
@@ -160,14 +169,17 @@ class Claiming(Poll):
             kept = thinned(kept, member.keep, member.keep_older)
         folder.take(last.child("claim", member.run, kept=kept))
         if last.run:
-            with suppress(OSError):  # The claim has been made.
-                folder.storage.remove(lease.path(last.run))
+            lease.release(folder.storage, last.run)
         return last.number + 1, time.time(), resume
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         member = self.member
         if not self.hear_pairs(notes, crew):
             return self
+        for name, last in self.doubted.items():
+            if not self.answers and name in crew:
+                return Claiming(member, [name], last)
+            member.mark_sick(name, "it sees entries of the log that no other worker does")
         if not self.answers:
             raise self.refusal() or _unavailable(member)
         claimer, answer = max(self.answers.items(), key=lambda each: each[1][0])
@@ -194,6 +206,12 @@ def differing_identity(workers: str) -> Changed:
         f"the config, data or hyperparameters of {workers} differ from the other workers'. Launch "
         "all with the same, and leave what is a worker's own, such as its rank, out of the config"
     )
+
+
+def _longest_log(sights: Mapping[str, Sight]) -> tuple[list[str], Sight]:
+    """The members that have seen it, and what one of them saw."""
+    longest = max(sights.values(), key=lambda sight: sight.last)
+    return [name for name, sight in sights.items() if sight.last == longest.last], longest
 
 
 def _probe(member: Member, name: str) -> str:

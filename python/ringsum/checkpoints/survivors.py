@@ -28,6 +28,8 @@ Saving = Callable[[], AbstractContextManager[dict[str, Any]]]
 """Inside its block the state is as a checkpoint has it. It gives the checkpoint's `info`."""
 
 _MOST_SHARES_EACH = 8
+"""In one turn, which bounds the copy."""
+_MOST_TURNS_A_LAP = 32
 _WITNESSES = 4
 _TURNS_IN_VAIN = 8
 _LOOK_EVERY_SECONDS = 0.25
@@ -48,7 +50,9 @@ class SurvivorsSave:
         self._offer: Offer | None = None
         self._snapshot: Snapshot | None = None
         self._turn: futures.Future[None] | None = None
-        self._turns, self._turns_left = 0, _TURNS_IN_VAIN
+        self._laps, self._turns_left = 0, _TURNS_IN_VAIN
+        self._shares: Sequence[int] = ()
+        """Those that are left for the later turns of this lap."""
         self._began = self._took = 0.0
         self._unseen: list[File] | None = None
         """For a witness that agrees with another survivor: the files that it has yet to find."""
@@ -58,7 +62,9 @@ class SurvivorsSave:
         """Begins a turn if none is under way. Returns whether this worker is still saving."""
         member = self._member
         if not self._is_over.is_set() and (not self._turn or self._turn.done()):
-            if member.name not in names or _MOST_SHARES_EACH * len(names) < self._crew:
+            # A worker that is alone in a large job is more likely cut off than the last one left.
+            turns = _MOST_TURNS_A_LAP if len(names) > 1 else 1
+            if member.name not in names or turns * _MOST_SHARES_EACH * len(names) < self._crew:
                 return False
             self._begin_turn(saving, names)
         if self._turn and not self._is_over.is_set():
@@ -73,11 +79,12 @@ class SurvivorsSave:
             snapshot.is_given_up = True
 
     def _begin_turn(self, saving: Saving, names: Sequence[str]) -> None:
-        """Its own shares come first, and then each neighbour's, which may have failed."""
+        """Its first lap has its own shares. Each later one has another's, who may be dead."""
         member = self._member
-        shares = range(
-            (names.index(member.name) + self._turns) % len(names), self._crew, len(names)
-        )
+        if not self._shares:
+            first = (names.index(member.name) + self._laps) % len(names)
+            self._shares, self._laps = range(first, self._crew, len(names)), self._laps + 1
+        shares = self._shares[:_MOST_SHARES_EACH]
         with saving() as info:
             snapshot = Snapshot(member.state, self._crew, {*shares}, None, member.pool, wait=True)
         if self._offer is None:
@@ -86,7 +93,7 @@ class SurvivorsSave:
             checkpoint = replace(self._checkpoint, info=info, nbytes=nbytes)
             self._offer = Offer(member.run, checkpoint, snapshot.files, member.identity)
             self._began = time.monotonic()
-        self._snapshot, self._turns = snapshot, self._turns + 1
+        self._snapshot, self._shares = snapshot, self._shares[_MOST_SHARES_EACH:]
         self._turn = background.start(self._take_turn, self._offer, snapshot, shares, names)
         member.tidying.append(self._turn)
 
@@ -110,7 +117,7 @@ class SurvivorsSave:
                 logger.warning("%s: the survivors have saved %s", member.name, self._where)
                 self.stop()
             # Such a witness stays however slow the others are, since only it can end the save.
-            self._turns_left -= self._unseen is None
+            self._turns_left -= self._unseen is None and not (self._laps == 1 and self._shares)
         except Exception as error:
             is_passing, reason = isinstance(error, OSError) and may_pass(error), str(error)
             self._turns_left = self._turns_left - 1 if is_passing else 0
@@ -129,14 +136,16 @@ class SurvivorsSave:
     def _await_the_others(self, offer: Offer) -> bool:
         """Returns whether the save is whole. Storage that is slow for all makes nobody late."""
         storage = self._member.folder.storage
-        ends_at = time.monotonic() + self._member.deadline + self._took
-        while time.monotonic() < ends_at and not self._is_over.is_set():
+        ends_at = time.monotonic() + (0 if self._shares else self._member.deadline + self._took)
+        while not self._is_over.is_set():
             while self._unseen and storage.stat(self._unseen[-1].path(offer.checkpoint.name)):
                 self._unseen.pop()
             if self._unseen == []:
                 self._offers.mark_whole(offer)
             if self._offers.is_marked_whole(offer):
                 return True
+            if time.monotonic() > ends_at:
+                break
             self._is_over.wait(max(_LOOK_EVERY_SECONDS, self._took / 50))
         return False
 

@@ -175,6 +175,7 @@ class Rounds:
             raise
 
     def _leave(self, exchange: Exchange) -> NoReturn:
+        self._watchdog.is_leaving = True
         exchange.abandon()
         exchange.ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # The signal's sender sets a limit.
         raise _paused(f"the job goes on without {exchange.ring.name}", _SIGNALLED)

@@ -39,6 +39,8 @@ class Watchdog:
         self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
         self.gives_up, self.sends_off = threading.Event(), threading.Event()
+        self.is_leaving = False
+        """The view then lacks this worker too, and its call must go on."""
         self.cancel: Callable[[], None] = lambda: None
         """Ends the ring's call that is under way."""
         self.is_in_a_live_ring: Callable[[], bool] = lambda: False
@@ -76,7 +78,7 @@ class Watchdog:
 
         def watch() -> None:
             while not self._is_closed.wait(_SECONDS_TO_HEAR_A_SIGNAL):
-                if self._requests.seconds_since_signal and is_outside():
+                if self._requests.seconds_since_signal and is_outside() and not self.is_leaving:
                     self.sends_off.set()
                     return self.cancel()
 

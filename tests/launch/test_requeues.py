@@ -1,11 +1,15 @@
 """A job that is warned of its time limit ends with the code for a requeue, and requeues itself."""
 
+import os
 import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+import yaml
 from open_bugs import given
 from ringsum.core.errors import LOST
+from ringsum.core.reporting import Pulse
 from staged_fleet import fleet  # noqa: F401
 
 BATCH_SCRIPT = Path(__file__).parents[2] / "examples/fleet/job.sbatch"
@@ -52,6 +56,25 @@ def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warnin
     assert {host.code for host in hosts} <= {None, 0, LOST, 128 + signal.SIGTERM}
 
 
+@pytest.mark.parametrize(
+    ("code", "steps_for", "has_quit"), [(1, 0, True), (-signal.SIGKILL, 0, False), (1, 20, False)]
+)
+def test_a_worker_has_not_quit_on_a_warning_if_it_was_killed_or_had_gone_on(
+    fleet, code, steps_for, has_quit
+):
+    host, *_ = fleet.start("abc")
+    (worker,) = host.workers
+    worker.warn, worker.handles = lambda _: True, lambda _: True
+    host.agent.warn(signal.SIGUSR1)
+    fleet.wait(steps_for)
+    worker.call(Pulse().note_a_step)
+    for word in host.directory.glob("stepped-*"):
+        os.utime(word, (fleet.now, fleet.now))
+    worker.exit(code)
+    fleet.wait(20)
+    assert (worker.starts, fleet.roster.phase == "running") == (2 - has_quit, not has_quit)
+
+
 def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):
     """Its job id is also the array's. Only stand-ins for the commands are on the path."""
     for name, body in {"srun": "exit 75", "ringsum": "exit 75", "scontrol": 'echo "$@"'}.items():
@@ -69,3 +92,11 @@ def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):
     )
     given(done.stdout.startswith("requeue"), done)
     assert done.stdout == "requeue 7_1\n"
+
+
+def test_the_cleaner_of_dead_nodes_may_get_what_it_patches():
+    """kubectl gets a subresource before it patches it."""
+    documents = yaml.safe_load_all(BATCH_SCRIPT.with_name("dead-nodes.yaml").read_text())
+    (role,) = (each for each in documents if each["kind"] == "Role")
+    (verbs,) = (rule["verbs"] for rule in role["rules"] if "pods/status" in rule["resources"])
+    assert {"get", "patch"} <= {*verbs}

@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 import ringsum
-from threaded_job import SHAPES, Job, assert_conserved, bits_of, gradient, norm_of
+from threaded_job import SHAPES, Job, assert_conserved, bits_of, crash, gradient, norm_of, total
 
 
 def train(ring: ringsum.Ring) -> ringsum.Step:
@@ -52,6 +52,76 @@ def test_a_request_outlives_refusals_and_the_member_that_made_it(job: Job) -> No
             assert flushed(job, rings, 1) == []
     rings.pop().close()
     assert flushed(job, rings, 2) == [1]
+
+
+def kinds(job: Job, rings: list[ringsum.Ring], steps: int) -> str:
+    """Takes that many steps, and gives a letter for each flush and owed round."""
+    taken = [job.each(rings, train)[0] for _ in range(steps)]
+    return "".join("o" if step.is_owed else "f" if step.flushed else "." for step in taken)
+
+
+@pytest.mark.parametrize("step", [2, 3], ids=["on", "after"])
+def test_a_flush_beside_an_owed_round_delivers_the_owed_sum(job: Job, step: int) -> None:
+    rings = job.found(3)
+    rings[0].request_flush(step)
+    job.step(rings)
+    rings[1].request_owed_round()
+    assert kinds(job, rings, 2) == ".o"
+    assert flushed(job, rings, 2) == [3]
+
+
+def test_a_flush_comes_though_owed_rounds_are_asked_for_in_every_step(job: Job) -> None:
+    rings, taken = job.found(2), ""
+    rings[0].request_flush(1)
+    for _ in range(4):
+        rings[1].request_owed_round()
+        taken += kinds(job, rings, 1)
+    assert taken == ".ofo"
+
+
+def test_a_flush_just_after_a_load_delivers_the_checkpoints_owed_sum(job: Job) -> None:
+    rings = job.found(3)
+    rings[0].request_owed_round()
+    assert kinds(job, rings, 2) == ".o"
+    state = rings[0].state_dict()
+    rings[0].request_flush()
+    job.step(rings)
+    job.each(rings, lambda ring: ring.load_state_dict(state))
+    assert total([state["owed"]]).any() and flushed(job, rings, 1) == [3]
+
+
+@pytest.mark.parametrize(("feeds", "due"), [(False, "...f.."), (True, "....o.")])
+def test_a_request_for_a_later_step_outlives_the_member_that_made_it(
+    job: Job, feeds: bool, due: str
+) -> None:
+    *others, asker = rings = job.found(3)
+    if feeds:
+        asker.feed_optimizer()
+    asker.request_flush(4)
+    job.step(rings)
+    crash(asker)
+    assert kinds(job, others, 6) == due
+
+
+def test_the_request_of_a_worker_that_was_away_for_its_step_is_answered_later(job: Job) -> None:
+    *others, away = rings = job.found(3, step_timeout=1, straggler_wait=math.inf)
+    job.step(rings)
+    assert kinds(job, others, 3) == "..."
+    away.feed_optimizer()
+    away.request_flush(2)
+    assert len(list(away.catch_up())) == 3
+    assert kinds(job, rings, 3) == ".o."
+
+
+def test_a_leaver_sends_no_flush_to_another_members_optimizer(job: Job) -> None:
+    stayer, leaver = rings = job.found(2, min_workers=2)
+    stayer.feed_optimizer()
+    job.step(rings)
+    leaving = job.start(leaver.leave, math.inf, stay=0)
+    while not (step := train(stayer)).is_owed:
+        assert not step.flushed
+    leaving.result()
+    assert not leaver.write_offs
 
 
 def refuse(ring: ringsum.Ring) -> ringsum.Step:

@@ -176,3 +176,31 @@ def test_a_newcomer_gets_the_sum_with_its_copy_of_the_model(job: Job) -> None:
     job.each(rings, abstain)
     assert newcomer.residuals()["weight"].any()
     assert_close(held_by(rings), total([state["owed"]]))
+
+
+def test_a_job_without_compression_makes_the_owed_round_that_it_is_asked_for(job: Job) -> None:
+    rings = job.found(2, bits=32)
+    rings[0].request_owed_round()
+    job.step(rings)
+    assert all(step.is_owed for step in job.each(rings, abstain))
+    state = rings[0].state_dict()
+    job.each(rings, lambda ring: ring.load_state_dict(state))
+    job.step(rings)
+    assert state["exact"] and not rings[0].write_offs
+
+
+@pytest.mark.parametrize("case", ["newcomer", "restart", "restart after a load"])
+def test_a_stateless_joiner_is_given_the_sum(job: Job, case: str) -> None:
+    settings = SETTINGS | {"stateless": True, "join_timeout": 20}
+    rings = trained(job, 2, **settings)
+    state = owe(job, rings)
+    if case == "restart after a load":
+        settings["job"] = "resumed"
+        rings = job.found(2, **settings)
+        job.each(rings, lambda ring: ring.load_state_dict(state))
+    if case != "newcomer":
+        crash(rings.pop())
+    rings.append(joiner := job.join(f"w{len(rings)}", workers=2, **settings))
+    assert bits_of(joiner.state_dict()["owed"]) == bits_of(state["owed"])
+    job.each(rings, abstain)
+    assert_close(held_by(rings), total([state["owed"]]))

@@ -64,7 +64,7 @@ pub trait Backend: Keeper + Heir {
 
     /// Whether the step at this position leaves every member's residual zero.
     fn is_flush(&self, at: Position) -> bool;
-    /// What an owed round or a load has left. The commit or the replay of the next step ends it.
+    /// What an owed round or a load has left. The next step ends it, unless that [keeps](Position::keeps_owed) it.
     fn owed(&self) -> Option<&Owed>;
     fn set_owed(&mut self, owed: Option<Owed>);
     /// Comes before each `begin`. That attempt adds this member's share of the owed sum, if there is

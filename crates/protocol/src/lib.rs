@@ -18,7 +18,8 @@
 //! - `non_finite`: whose gradients are NaN round after round.
 //! - `worth`: whether the ring gains by going on without some members.
 //! - `skipping`: closing a round without the latest of them.
-//! - `roll`: who added no gradient to a round, and whether the next step is a flush.
+//! - `roll`: who added no gradient to a round, and what members ask of later ones.
+//! - `wishes`: the flushes and owed rounds that callers have asked for.
 //! - `owed`: a round that adds up the residuals, and shares their sum out again.
 //! - `notes`: what each member's caller tells the others in a round.
 //! - `traffic`, `crawl`, `slow_link`: which flow holds a round up, and whether our link is to blame.
@@ -74,6 +75,7 @@ pub mod transfer;
 mod view;
 mod view_change;
 mod view_delta;
+mod wishes;
 mod work;
 mod worker;
 mod worth;
@@ -114,6 +116,7 @@ pub use view::{
     Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Reason, ResidualVersion,
     ResultDigest, RingId, Split, View, WriteOff,
 };
+pub use wishes::{ByKind, Kind};
 pub use work::{TimeSplit, Told};
 pub use worker::{
     Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,

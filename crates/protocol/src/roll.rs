@@ -1,4 +1,4 @@
-//! What a round's result says besides its sums: who is not in them, and whether a flush follows.
+//! What a round's result says besides its sums: who is not in them, and what follows.
 //!
 //! Each member adds its own entry to one chunk, on that chunk's way to its owner. So the roll is
 //! part of the bytes that members vote on, and that a worker which was away replays.
@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::handover::Handed;
 use crate::set::MemberSet;
+use crate::view::Position;
+use crate::wishes::{ByKind, Kind, Wishes};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
@@ -16,10 +18,11 @@ pub struct Roll {
     pub(crate) late: MemberSet,
     /// Those that added no gradient: the late, and those whose callers had none.
     pub(crate) abstained: MemberSet,
-    /// Some member wants the next step to be a flush.
-    pub asks_flush: bool,
-    /// Some member wants the next round to be an [owed](crate::Owed) one.
-    pub asks_owed: bool,
+    pub(crate) wishes: Wishes,
+    /// Some leaver's residual could go to no heir.
+    pub(crate) lacks_heirs: bool,
+    /// Some member's sums go to an optimizer, which a flush could harm.
+    pub(crate) feeds_optimizer: bool,
     /// Some member is not leaving.
     pub(crate) has_stayer: bool,
     /// The parts of leavers' residuals that members have added to their own.
@@ -32,11 +35,22 @@ impl Roll {
     pub fn merge(&mut self, other: &Self) {
         self.late.merge(&other.late);
         self.abstained.merge(&other.abstained);
-        self.asks_flush |= other.asks_flush;
-        self.asks_owed |= other.asks_owed;
+        self.wishes.merge(&other.wishes);
+        self.lacks_heirs |= other.lacks_heirs;
+        self.feeds_optimizer |= other.feeds_optimizer;
         self.has_stayer |= other.has_stayer;
         self.inherited.merge(&other.inherited);
         self.states.extend(&other.states);
+    }
+
+    /// What the whole roll of the round `at` this position asks of the next.
+    pub fn asks(&self, at: Position) -> ByKind<bool> {
+        let mut asks = self.wishes.asks(at);
+        // If all are leaving, they need no count to know that nobody could inherit.
+        if (self.lacks_heirs || !self.has_stayer) && !at.is_flush() && !asks[Kind::Owed] {
+            asks[if self.feeds_optimizer { Kind::Owed } else { Kind::Flush }] = true;
+        }
+        asks
     }
 
     /// Adds the digest of our shared state to our own entry.

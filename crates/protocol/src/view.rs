@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::handover::Parts;
 use crate::quorum::Quorum;
+use crate::wishes::{ByKind, Kind};
 
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,10 +73,8 @@ pub struct ResultDigest {
     /// Its members had different shared states. It must not commit, even if those that differed
     /// have died before they could vote against it.
     pub mixed: bool,
-    /// The next step is to be a flush. A refusal's word counts for nothing.
-    pub asks_flush: bool,
-    /// The next round is to be an [owed](crate::Owed) one, even after a refusal.
-    pub asks_owed: bool,
+    /// What the next round is to be. After a refusal, only an owed round is granted.
+    pub asks: ByKind<bool>,
     /// The sum leaves the residual of every member of the ring zero.
     pub flushed: bool,
     /// No worker has a residual, even an absent one: no gradient has come since such a flush.
@@ -96,10 +95,8 @@ pub struct Position {
     /// The digest of the round before.
     pub digest: u64,
     pub last_sum: Option<Attempt>,
-    /// The latest step that was a flush on request, or is to be one.
-    pub flush: Option<u64>,
-    /// The latest round that was an [owed](crate::Owed) one, or is to be one.
-    pub owed_round: Option<u64>,
+    /// The latest step that was of each kind, or is to be.
+    pub latest: ByKind<Option<u64>>,
     /// The last sum was a flush.
     pub flushed: bool,
     /// Some worker may hold a residual.
@@ -114,27 +111,49 @@ impl Position {
     pub fn after(self, ring: RingId, result: ResultDigest) -> Self {
         let ResultDigest { digest, flushed, epoch, restarts, .. } = result;
         let has_residuals = !self.is_exact(epoch);
-        let round = self.round + 1;
-        let is_owed = result.asks_owed || (result.refused && self.is_owed_round());
-        let owed_round = if is_owed { Some(round) } else { self.owed_round };
-        let next = Self { round, digest, owed_round, has_residuals, epoch, ..self };
-        if result.refused {
-            return next;
+        let mut next = Self { round: self.round + 1, digest, has_residuals, epoch, ..self };
+        if !result.refused {
+            let last_sum = Some(Attempt { restarts, ..self.attempt(ring) });
+            let (step, has_residuals) = (self.step + 1, !result.exact);
+            next = Self { step, last_sum, flushed, has_residuals, ..next };
         }
-        let last_sum = Some(Attempt { restarts, ..self.attempt(ring) });
-        let (step, has_residuals) = (self.step + 1, !result.exact);
-        let flush = if result.asks_flush { Some(step) } else { self.flush };
-        Self { step, last_sum, flush, flushed, has_residuals, ..next }
+        for kind in Kind::ALL {
+            let is_granted = match kind {
+                Kind::Owed => result.asks[kind],
+                // An owed round that has taken its step has only put it off.
+                _ => {
+                    !result.refused
+                        && (result.asks[kind] || (self.is_owed_round() && self.has(kind)))
+                }
+            };
+            if is_granted {
+                next.latest[kind] = Some(next.step);
+            }
+        }
+        next
     }
 
-    /// Whether the next step is a flush, which leaves the residuals of its ring exactly zero.
+    fn has(self, kind: Kind) -> bool {
+        self.latest[kind] == Some(self.step)
+    }
+
+    /// Of the next step, unless that is an ordinary one.
+    pub fn kind(self) -> Option<Kind> {
+        [Kind::Owed, Kind::Flush, Kind::Plain].into_iter().find(|&kind| self.has(kind))
+    }
+
+    /// Whether the next step is of any [`Kind`], and so leaves the residuals of its ring exactly zero.
     pub fn is_flush(self) -> bool {
-        self.flush == Some(self.step) || self.is_owed_round()
+        self.kind().is_some()
     }
 
-    /// Whether that flush takes no gradient, and its sum becomes the [owed](crate::Owed) one.
     pub fn is_owed_round(self) -> bool {
-        self.owed_round == Some(self.round)
+        self.has(Kind::Owed)
+    }
+
+    /// Whether the next step leaves the [owed](crate::Owed) sum owed. Any other shares it out.
+    pub fn keeps_owed(self) -> bool {
+        matches!(self.kind(), Some(Kind::Plain | Kind::Owed))
     }
 
     /// The epoch of a worker that loads a checkpoint here.

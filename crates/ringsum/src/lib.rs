@@ -72,4 +72,4 @@ pub use watchdog::exit_if_lost;
 
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What workers compare. Raise its last number when messages or routes change within one version.
-pub const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+9");
+pub const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "+10");

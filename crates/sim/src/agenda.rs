@@ -13,6 +13,7 @@ use crate::checker::promise;
 use crate::packet::Packet;
 use crate::process::{LockstepInput, StateCall};
 use crate::store::Call;
+use ringsum_protocol::Kind;
 
 const MOST_PENDING: usize = 1 << 20;
 
@@ -83,6 +84,9 @@ pub enum Order {
     /// Closes once it has been given its next step.
     CloseAfterStep,
     Leave,
+    /// For the earliest that is possible.
+    Request(Kind),
+    /// For what its job's kind allows, now or for a later step.
     Flush,
     WriteOff(Incarnation),
 }

@@ -222,7 +222,7 @@ impl Scenario {
     /// Whether its flushes are owed rounds, as under an optimizer. No script's are, since it has
     /// no random faults.
     pub fn has_owed_sums(&self) -> bool {
-        self.shares_model && !self.fault_count.is_multiple_of(2)
+        !self.fault_count.is_multiple_of(2)
     }
 
     pub fn is_sick(&self) -> bool {

@@ -24,6 +24,7 @@
 //! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its heirs for as long as that takes
 //! flush W                      it asks for one, so a leave that follows has nothing to hand over
+//! owe W                        it asks for an owed round
 //! close W                      its script ends with the next step that it is given
 //! interrupt W                  its trainer takes its gradient back
 //! repeat W                     its next call that loads a model is then interrupted, and made again
@@ -56,7 +57,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::time::Duration;
 
-use ringsum_protocol::Quorum;
+use ringsum_protocol::{Kind, Quorum};
 
 use crate::harm::Stuck;
 use crate::network::STORE;
@@ -110,7 +111,7 @@ pub(crate) enum Deed {
     Crawl(Duration),
     Hang(Duration),
     Leave,
-    Flush,
+    Request(Kind),
     Close,
     Interrupt,
     Repeat,
@@ -161,6 +162,8 @@ pub enum State {
     Steady,
     /// Its process has asked for a chunk of a copy.
     Fetches,
+    /// Its caller holds an owed sum.
+    Owes,
     /// In lockstep: it has ended with word that a worker has closed.
     ToldOfAClose,
 }
@@ -239,6 +242,7 @@ impl Script {
             [who @ .., "steady"] => (who, State::Steady),
             [who @ .., "told-of-a-close"] => (who, State::ToldOfAClose),
             [who @ .., "fetches"] => (who, State::Fetches),
+            [who @ .., "owes"] => (who, State::Owes),
             [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
@@ -304,7 +308,8 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("crawl", Some(time)) => Deed::Crawl(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
-        ("flush", None) => Deed::Flush,
+        ("flush", None) => Deed::Request(Kind::Flush),
+        ("owe", None) => Deed::Request(Kind::Owed),
         ("close", None) => Deed::Close,
         ("interrupt", None) => Deed::Interrupt,
         ("repeat", None) => Deed::Repeat,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 
-use ringsum_protocol::{Attempt, Owed, Position, ResultDigest};
+use ringsum_protocol::{Attempt, Kind, Owed, Position, ResultDigest};
 
 use crate::rng::mix;
 use crate::toy::Toy;
@@ -46,16 +46,15 @@ impl Token {
         Owed { values, digest: tokens.iter().fold(1, |hash, token| mix(hash ^ token.gradient())) }
     }
 
-    /// After a step with this `sum`. A compressed step uses up what was owed `before`, a flush keeps
-    /// it, and an owed round adds to it.
+    /// After a step with this `sum`. A plain step keeps what was owed `before`, an owed round adds
+    /// to it, and any other step uses it up.
     pub fn still_owed(
         before: Option<Vec<Self>>,
         sum: &[Self],
-        is_flush: bool,
-        is_owed: bool,
+        kind: Option<Kind>,
     ) -> Option<Vec<Self>> {
-        let mut owed = before.filter(|_| is_flush);
-        if is_owed {
+        let mut owed = before.filter(|_| matches!(kind, Some(Kind::Plain | Kind::Owed)));
+        if kind == Some(Kind::Owed) {
             let tokens = owed.get_or_insert_default();
             tokens.extend(sum);
             tokens.sort_unstable();
@@ -93,6 +92,15 @@ impl Gradient {
     }
 }
 
+/// For a round of this kind, at `step` or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Request {
+    pub kind: Kind,
+    pub step: u64,
+    /// The step of a committed round that has carried it.
+    pub since: Option<u64>,
+}
+
 /// What one worker puts into one attempt.
 #[derive(Clone, Debug, Default)]
 pub struct Contribution {
@@ -110,6 +118,8 @@ pub struct Contribution {
     /// What it took of the owed sum.
     pub share: Vec<Token>,
     pub residual_after: Vec<Token>,
+    /// Those that it knew of when it began.
+    pub requests: Vec<Request>,
 }
 
 /// What a caller gets back from a round.
@@ -123,6 +133,8 @@ pub struct Outcome {
     pub sum: Option<Rc<[Token]>>,
     /// The sum has gone to no caller.
     pub is_owed: bool,
+    /// Unless it was an ordinary step.
+    pub kind: Option<Kind>,
     pub result: ResultDigest,
     pub after: Position,
 }
@@ -138,6 +150,7 @@ impl Outcome {
             notes: notes.map(|(name, note)| (Name::parse(name), note.to_vec())).collect(),
             sum: sums.as_ref().map(|sums| sums.0.clone()),
             is_owed: at.is_owed_round(),
+            kind: at.kind(),
             result: round.result,
             after: at.after(round.ring, round.result),
         }

@@ -18,7 +18,7 @@ use self::heir::{Inheritance, part_of};
 use crate::checker::promise;
 use crate::residual::ResidualFile;
 use crate::rng::{Rng, mix};
-use crate::tokens::{Contribution, Gradient, Token};
+use crate::tokens::{Contribution, Gradient, Request, Token};
 
 pub const TENSORS: usize = 2;
 /// What the plan takes a block's result to be.
@@ -127,6 +127,8 @@ pub struct Toy {
     owed: Option<Owed>,
     /// Its part of that, in the attempt under way.
     share: Vec<Token>,
+    /// Its caller's, and those that rounds have told it of.
+    pub requests: Vec<Request>,
     /// Each epoch has messages of another length.
     pub widens: bool,
     /// To the attempt under way.
@@ -161,6 +163,7 @@ impl Toy {
             is_flush: false,
             owed: None,
             share: Vec::new(),
+            requests: Vec::new(),
             widens: false,
             contribution: RefCell::default(),
             inheritance: Inheritance::default(),
@@ -262,7 +265,7 @@ impl Backend for Toy {
         promise!("recovery", !self.is_held.get(), "an attempt waits for a stuck job");
         self.change_file(ResidualFile::unseal);
         self.is_flush = at.is_flush();
-        if self.is_flush {
+        if at.keeps_owed() {
             self.share.clear();
         }
         self.staged_loss.set(false);
@@ -270,6 +273,7 @@ impl Backend for Toy {
             epoch: self.epoch,
             overflows: self.damage > Some(0),
             drops_residual: self.damage == Some(0),
+            requests: self.requests.clone(),
             ..Contribution::default()
         });
         match self.widens {
@@ -353,7 +357,7 @@ impl Backend for Toy {
         let start = mix(self.state);
         self.state = sum.iter().fold(start, |hash, token| mix(hash ^ token.gradient()));
         let kept = self.owed.as_ref().map(|owed| Token::owed_in(&owed.values));
-        let owed = Token::still_owed(kept, &sum, at.is_flush(), at.is_owed_round());
+        let owed = Token::still_owed(kept, &sum, at.kind());
         self.owed = owed.as_deref().map(Token::owe);
         Sums(sum.into(), self.owed.clone())
     }

@@ -106,7 +106,7 @@ class Ring:
         return Pending(self._rounds)
 
     def _request_due_owed_round(self) -> None:
-        if self._feeds_optimizer and self._rounds.unseen.is_flush_due(self.next_step):
+        if self._rounds.unseen.is_flush_due(self.next_step):
             self.request_owed_round()
 
     def all_gather(
@@ -129,15 +129,15 @@ class Ring:
         """
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
-        if self._feeds_optimizer:
-            self._rounds.unseen.flush_after(max(step or 0, self.next_step + 1))
-        else:
-            self._core.request_flush(step)
+        if not self._feeds_optimizer:
+            return self._core.request_flush(step)
+        ask = self._rounds.unseen.flush_after if self.lockstep else self._core.request_owed_round
+        ask(max(step or 0, self.next_step + 1))
 
     def feed_optimizer(self) -> None:
-        """From now on this worker asks for owed rounds in place of flushes, also as it leaves."""
+        """From now on this worker asks for owed rounds in place of flushes, and so do leavers."""
         self._feeds_optimizer = True
-        self._core.leave_by_owed_round()
+        self._core.feed_optimizer()
 
     def request_owed_round(self) -> None:
         """Has an owed round follow the next round, for an exact checkpoint. One request is enough.
@@ -145,8 +145,7 @@ class Ring:
         That round takes no gradient and delivers nothing, and its `Step` has `is_owed` set. It adds
         up the residuals, and `state_dict` then holds the sum.
         """
-        if self._owed.compressed:
-            self._core.request_owed_round()
+        self._core.request_owed_round(None)
 
     @property
     def is_copy_due(self) -> bool:
@@ -180,9 +179,9 @@ class Ring:
 
         It would deliver the residuals, so an owed round first takes them out of its way.
         """
-        if not self.is_plain_step_next:
+        if self._owed.compressed and not self.is_plain_step_next:
             self.request_owed_round()
-        self._rounds.unseen.request_plain(self.next_step + 1, self._core.next_step() + 1)
+        self._core.request_plain_step(self._core.next_step() + 1)
 
     @property
     def is_plain_step_next(self) -> bool:
@@ -191,8 +190,7 @@ class Ring:
     def make_next_step_plain(self) -> None:
         """In lockstep, all call it after a load, for a checkpoint whose next step was plain."""
         if not self.is_plain_step_next:
-            self._rounds.unseen.request_plain(self.next_step, self._core.next_step() + 1)
-            self.request_owed_round()
+            self.request_plain_step()
             self._rounds.unseen.make(keeps_owed="owed" in self.state_dict())
 
     def set_model_step(self, step: int, purpose: Purpose = "training") -> None:

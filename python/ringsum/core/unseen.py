@@ -14,13 +14,8 @@ class Unseen:
         self.steps = 0
         """How many there have been, but for refusals."""
         self._flushes: set[int] = set()
-        """The caller's steps that an owed round is to follow."""
-        self._plain: int | None = None
-        """The last of the caller's steps that this worker has asked to travel as float32."""
-
-    def request_plain(self, step: int, rings_step: int) -> None:
-        self._plain = step
-        self._handle.core.request_flush(rings_step)
+        """The caller's steps that an owed round is to follow. Each has its number in the ring only
+        once it begins, which in lockstep every step does on every worker."""
 
     def flush_after(self, step: int) -> None:
         self._flushes.add(step)
@@ -43,8 +38,6 @@ class Unseen:
             first, model_step = core.next_step(), core.model_step()
             core.number(model_step, "saving")
             while True:
-                if self._plain == first - self.steps:  # This round takes that step's number.
-                    core.request_flush(core.next_step() + 1)
                 core.begin()
                 if keeps_owed and not core.is_owed_round_next():
                     core.refuse("(owed)", "is kept for the next compressed step")

@@ -19,5 +19,6 @@ class Flushes:
 
     def before_pass(self, ring: Ring, step: int) -> None:
         """Any pass may be the last of its `step`, so an owed round follows each of a due one's."""
-        if step in self._steps or (self.period and step % self.period == 0):
+        is_due = step in self._steps or (self.period and step % self.period == 0)
+        if is_due and min(ring.tensor_bits.values()) < 32:  # Any other job is always exact.
             ring.request_owed_round()

@@ -15,7 +15,6 @@ use super::{Consensus, Phase};
 use crate::blocked::Blocked;
 use crate::decide::Proposal;
 use crate::message::Body;
-use crate::roll::Roll;
 use crate::view::{Reason, ResidualVersion, View};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -216,14 +215,6 @@ impl Consensus {
     pub(super) fn needs_flush_to_leave(&self) -> bool {
         let has_no_heirs = self.leaves_by_a_flush() || !(self.is_needed() || self.do_enough_stay());
         self.leaving == Leaving::Relays && !self.position.is_flush() && has_no_heirs
-    }
-
-    /// For the member that completes a roll. If all are leaving, they need no count to know that
-    /// nobody could inherit.
-    pub fn close_roll(&self, roll: &mut Roll) {
-        if !roll.has_stayer && !self.position.is_flush() {
-            *if self.owed.is_way_out { &mut roll.asks_owed } else { &mut roll.asks_flush } = true;
-        }
     }
 
     /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay

@@ -50,6 +50,7 @@ use crate::skipping::StragglerWait;
 use crate::view::{Attempt, Incarnation, Peer, Position, RingId, View};
 use crate::view_change::ViewChange;
 use crate::view_delta::ViewDelta;
+use crate::wishes::Wishes;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -211,9 +212,9 @@ pub struct Consensus {
     proposals: Vec<Proposal>,
     /// The members of our view whose end we have proved.
     ended: MemberSet,
-    /// The steps that our caller wants to be flushes.
-    flushes: BTreeSet<u64>,
-    pub(crate) owed: crate::owed::Wish,
+    /// Our caller's, and those that rolls have told us of.
+    pub(crate) wishes: Wishes,
+    pub(crate) feeds_optimizer: bool,
     leaving: Leaving,
     stay: Stay,
     inherited: Inherited,
@@ -271,8 +272,8 @@ impl Consensus {
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
             ended: MemberSet::default(),
-            flushes: BTreeSet::new(),
-            owed: Default::default(),
+            wishes: Wishes::default(),
+            feeds_optimizer: false,
             leaving: Leaving::No,
             stay: Stay::default(),
             inherited: Inherited::default(),

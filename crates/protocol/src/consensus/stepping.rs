@@ -73,25 +73,16 @@ impl Consensus {
         }
     }
 
-    /// Asks that `step` be a flush. That is agreed in the step before it, so a request that comes
-    /// later, or names no step, gets the earliest possible. Any flush from `step` on answers it.
-    pub fn request_flush(&mut self, step: Option<u64>) {
-        self.flushes.retain(|&step| Some(step) > self.position.flush);
-        self.flushes.insert(step.unwrap_or(self.position.max(self.view.start).step));
-    }
-
     /// Our entry in the attempt's roll. Take it once our caller has finished, or we abstain.
     pub fn roll(&self, has_gradient: bool) -> Roll {
         let us_if = |is_so: bool| is_so.then_some(self.rank).into_iter().collect();
         let is_late = self.role() == Role::Abstains;
-        let mut due = self.flushes.range(..=self.position.step + 1);
-        let (leaves, leaves_owing) = (self.needs_flush_to_leave(), self.owed.is_way_out);
         Roll {
             late: us_if(is_late),
             abstained: us_if(is_late || !has_gradient),
-            asks_flush: (leaves && !leaves_owing)
-                || due.any(|&step| Some(step) > self.position.flush),
-            asks_owed: (leaves && leaves_owing) || self.owed.is_due(self.position),
+            wishes: self.wishes.for_roll(self.position),
+            lacks_heirs: self.needs_flush_to_leave(),
+            feeds_optimizer: self.feeds_optimizer,
             has_stayer: !self.is_leaving(),
             ..Roll::default()
         }
@@ -104,6 +95,7 @@ impl Consensus {
             return;
         }
         self.vote_to_inherit(&roll.inherited);
+        self.wishes.adopt(&roll.wishes);
         self.stay.is_counted = self.is_leaving();
         self.skipping.attendance.close(roll.late.clone());
         let gradients = self.view.members.len().saturating_sub(roll.abstained.len());
@@ -199,6 +191,7 @@ impl Consensus {
             self.detector.note_commit();
         }
         self.position = self.position.after(self.view.ring, result);
+        self.wishes.forget_answered(self.position);
         self.commit_inherited(result);
         self.norms.commit();
         self.progress = Progress::Partial;

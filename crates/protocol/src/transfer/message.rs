@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::layout::{Chunks, MOST_HALLS, Slices, large_halls};
+use crate::owed::Owed;
 use crate::view::{Incarnation, Peer, Position, RingId, View};
 
 /// Nothing is allocated on the word of a larger size.
@@ -16,6 +17,10 @@ const LARGEST_STATE_BYTES: u64 = 1 << 42;
 
 pub(super) fn hash<const N: usize>(words: [u64; N]) -> u64 {
     xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+fn id_of(owed: &Owed, position: Position) -> u64 {
+    hash([position.round, position.digest, owed.digest])
 }
 
 /// A worker's state between two rounds, apart from the bytes of its buffers.
@@ -94,10 +99,12 @@ impl Holders {
 }
 
 impl Manifest {
-    /// A snapshot of a job that shares no model: the codec's state, and no chunks.
-    pub fn of_codec(position: Position, codec: Bytes) -> Self {
-        let outline = Arc::new(Outline::new(position, Bytes::new(), codec, 0, false));
-        Self { id: outline.digest, outline, holders: Holders::Sponsor }
+    /// A snapshot of a job that shares no model: the codec's state, with any owed sum for chunks.
+    pub fn without_model(position: Position, codec: Bytes, owed: Option<&Owed>) -> Self {
+        let (header, bytes) = (Owed::header(owed), owed.map_or(0, |it| it.values.len() as u64));
+        let outline = Arc::new(Outline::new(position, header.into(), codec, bytes, false));
+        let id = owed.map_or(outline.digest, |owed| id_of(owed, position));
+        Self { id, outline, holders: Holders::Sponsor }
     }
 
     pub(super) fn is_intact(&self) -> bool {
@@ -128,6 +135,15 @@ pub struct Chunk {
 impl Chunk {
     pub fn new(id: u64, index: usize, bytes: Bytes) -> Self {
         Self { digest: Self::digest(id, index, &bytes), bytes }
+    }
+
+    /// Of [`Manifest::without_model`], unless a step or a load has since replaced that `id`'s sum.
+    pub fn of_owed(owed: &Owed, position: Position, id: u64, index: usize) -> Option<Self> {
+        let chunks = Chunks { total_bytes: owed.values.len() as u64 };
+        (id == id_of(owed, position) && index < chunks.count()).then(|| {
+            let Range { start, end } = chunks.bytes(index);
+            Self::new(id, index, owed.values.slice(start as usize..end as usize))
+        })
     }
 
     /// It also covers where the bytes belong.

@@ -21,8 +21,9 @@ use crate::refusal::{Grounds, Refusal};
 use crate::rendezvous::RunNote;
 use crate::reports::Fault;
 use crate::skipping::Role;
-use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
+use crate::transfer::{Chunk, Manifest, Request, Response, Transfer, Unreachable};
 use crate::view::{Incarnation, Peer, Position, View, WriteOff};
+use crate::wishes::Kind;
 
 /// The links and the store.
 impl<B: Backend> Worker<B> {
@@ -151,19 +152,34 @@ impl<B: Backend> Worker<B> {
         now: Duration,
     ) -> Result<Response, u64> {
         self.consensus.note_copying(&from);
-        let (Request::Offer { wish, .. }, false) = (request, self.settings.shares_model) else {
-            self.outbox.wake();
-            return Err(self.snapshots.machine.requested(from, request, now));
-        };
-        // In a job that shares no model, a newcomer needs only the codec, and our caller plays no part.
+        if !self.settings.shares_model
+            && let Some(response) = self.serve_without_model(request)
+        {
+            return Ok(response);
+        }
+        self.outbox.wake();
+        Err(self.snapshots.machine.requested(from, request, now))
+    }
+
+    /// In a job that shares no model, a newcomer needs only the codec and any owed sum, and our
+    /// caller plays no part. The ring has admitted it, and so stands still meanwhile.
+    fn serve_without_model(&self, request: Request) -> Option<Response> {
         let (position, ring) = (self.consensus.position(), self.consensus.view().ring);
-        let can_offer = self.is_caught_up() && position.round >= wish.not_before;
-        // An owed sum travels only with a model, and lasts for one step.
-        let backend = self.backend.try_read().filter(|it| can_offer && it.owed().is_none());
-        Ok(backend.map_or(Response::Unready, |backend| {
-            let manifest = Manifest::of_codec(position, backend.save_state(position.step).into());
-            Response::Offer { manifest, ring, relay: None }
-        }))
+        let backend = self.backend.try_read().filter(|_| self.is_caught_up());
+        Some(match (request, backend) {
+            (Request::Offer { wish, .. }, Some(backend)) if position.round >= wish.not_before => {
+                let codec = backend.save_state(position.step).into();
+                let manifest = Manifest::without_model(position, codec, backend.owed());
+                Response::Offer { manifest, ring, relay: None }
+            }
+            (Request::Offer { .. }, _) => Response::Unready,
+            (Request::Chunk { id, index, .. }, Some(backend)) => {
+                let chunk = backend.owed().and_then(|it| Chunk::of_owed(it, position, id, index));
+                chunk.map_or(Response::Lacking, Response::Chunk)
+            }
+            (Request::Chunk { .. }, None) => Response::Away,
+            _ => return None,
+        })
     }
 
     pub fn state_answered(
@@ -334,19 +350,20 @@ impl<B: Backend> Worker<B> {
         self.delivery.submission.iter_mut().for_each(|given| given.digest = Some(digest));
     }
 
-    /// See [`Consensus::request_flush`].
-    pub fn request_flush(&mut self, step: Option<u64>) {
-        self.consensus.request_flush(step);
+    /// Asks for a flush or a plain step at `step`, or for an owed round after it, unless that step
+    /// is one itself. Each is agreed in the round before it, so a request that comes later, or names
+    /// no step, gets the earliest possible.
+    pub fn request(&mut self, kind: Kind, step: Option<u64>) {
+        let earliest = match kind {
+            Kind::Owed => self.delivery.seen,
+            Kind::Flush | Kind::Plain => self.consensus.position().max(self.consensus.view().start),
+        };
+        self.consensus.wishes.add(kind, step.unwrap_or(earliest.step));
     }
 
-    /// Asks that an [owed](crate::Owed) round follow the caller's next, unless that is one itself.
-    pub fn request_owed_round(&mut self) {
-        self.consensus.owed.since = Some(self.delivery.seen.round);
-    }
-
-    /// From now on, to leave is to ask for an owed round, and not for a flush.
-    pub fn leave_by_owed_round(&mut self) {
-        self.consensus.owed.is_way_out = true;
+    /// From now on, a leaver with no heirs has our ring make an owed round, and not a flush.
+    pub fn feed_optimizer(&mut self) {
+        self.consensus.feeds_optimizer = true;
     }
 
     /// As of the last round that the caller was given.

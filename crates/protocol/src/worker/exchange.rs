@@ -294,9 +294,6 @@ impl<B: Backend> Reduction<B> {
                     let mut roll = own.with_state(backend.read().state_digest());
                     roll.inherited = inherited.clone();
                     children.iter().filter_map(Frame::split).for_each(|(r, _)| roll.merge(&r));
-                    if routing.chunks[chunk].route.parent.is_none() {
-                        consensus.close_roll(&mut roll);
-                    }
                     encode(&roll)
                 });
                 let refusal = input.and_then(|input| input.refusal.clone());
@@ -386,8 +383,7 @@ impl<B: Backend> Reduction<B> {
             digest: result_digest(digests[HELD_CHUNK], rest_digest, state_digest),
             refused: refusal.is_some(),
             mixed: roll.is_mixed(),
-            asks_flush: roll.asks_flush,
-            asks_owed: roll.asks_owed,
+            asks: roll.asks(at),
             flushed,
             exact: stays_exact || (flushed && membership.view.holds_all_residuals(epoch)),
             epoch,

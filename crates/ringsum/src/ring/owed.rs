@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ringsum_protocol::Owed;
-use ringsum_protocol::encoding::encode;
 
 use super::snapshot::{Description, SharedState, Sink, failure};
 use crate::CallerError;
@@ -39,7 +38,7 @@ impl SharedState for WithOwed<'_> {
         let (model, owed) = (self.model.describe()?, self.appendix.owed.as_ref());
         self.appendix.model_bytes = model.total_bytes;
         Ok(Description {
-            header: [encode(&owed.map(|owed| owed.digest)), model.header].concat(),
+            header: [Owed::header(owed), model.header].concat(),
             total_bytes: model.total_bytes + owed.map_or(0, |owed| owed.values.len() as u64),
             ..model
         })

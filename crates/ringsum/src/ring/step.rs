@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use ringsum_protocol::{Call, Goal, Notes, Outcome, Position, Round, WriteOff};
+use ringsum_protocol::{Call, Goal, Kind, Notes, Outcome, Position, Round, WriteOff};
 
 use super::{Caller, Ring, digest_gradient};
 use crate::Error;
@@ -98,19 +98,14 @@ impl Ring {
         self.node.timeline.mark(Activity::Add { tensor });
     }
 
-    /// See [`Consensus::request_flush`](ringsum_protocol::Consensus::request_flush).
-    pub fn request_flush(&self, step: Option<u64>) {
-        self.node.state.lock().worker.request_flush(step);
+    /// See [`Worker::request`](ringsum_protocol::Worker::request).
+    pub fn request(&self, kind: Kind, step: Option<u64>) {
+        self.node.state.lock().worker.request(kind, step);
     }
 
-    /// See [`Worker::request_owed_round`](ringsum_protocol::Worker::request_owed_round).
-    pub fn request_owed_round(&self) {
-        self.node.state.lock().worker.request_owed_round();
-    }
-
-    /// See [`Worker::leave_by_owed_round`](ringsum_protocol::Worker::leave_by_owed_round).
-    pub fn leave_by_owed_round(&self) {
-        self.node.state.lock().worker.leave_by_owed_round();
+    /// See [`Worker::feed_optimizer`](ringsum_protocol::Worker::feed_optimizer).
+    pub fn feed_optimizer(&self) {
+        self.node.state.lock().worker.feed_optimizer();
     }
 
     /// Where the next round that the caller will be given begins.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ringsum_protocol::View;
+use ringsum_protocol::{Kind, View};
 
 use super::promise;
 use crate::tokens::{Contribution, Name, Outcome, Token};
@@ -20,7 +20,7 @@ pub struct Ledger {
     pub of_damage: BTreeSet<(u32, Name)>,
     /// How many tokens have passed from leavers to members.
     pub inherited: u64,
-    /// The owed sum, sorted. The next compressed step's members must share it out.
+    /// The owed sum, sorted. The next step's members must share it out, unless that is plain or owed.
     pub owed: Option<Vec<Token>>,
     write_offs_seen: usize,
     epoch: u64,
@@ -66,9 +66,9 @@ impl Ledger {
 
         let mut put_in = Vec::from_iter(contributions.values().flat_map(|it| &it.share).copied());
         put_in.sort_unstable();
-        let is_flush = outcome.result.flushed;
-        let owed = self.owed.clone().filter(|_| !is_flush).unwrap_or_default();
-        self.owed = Token::still_owed(self.owed.take(), sum, is_flush, outcome.is_owed);
+        let keeps = matches!(outcome.kind, Some(Kind::Plain | Kind::Owed));
+        let owed = self.owed.clone().filter(|_| !keeps).unwrap_or_default();
+        self.owed = Token::still_owed(self.owed.take(), sum, outcome.kind);
         promise!("conservation", put_in == owed, "{owed:?} was shared out as {put_in:?}");
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {

@@ -5,6 +5,7 @@ mod ledger;
 mod lineage;
 mod losses;
 mod quorum;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -19,6 +20,7 @@ use ledger::Ledger;
 use lineage::Lineage;
 use losses::Losses;
 use quorum::Words;
+use requests::Requests;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -66,6 +68,7 @@ pub struct Checker {
     pub lineage: Lineage,
     pub losses: Losses,
     pub words: Words,
+    pub requests: Requests,
 }
 
 impl Checker {
@@ -101,6 +104,7 @@ impl Checker {
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
+        self.requests.carry(attempt, &contribution.requests);
         self.damaged.extend(contribution.drops_residual.then_some(worker));
         let earlier = self.contributions.entry(attempt).or_default().insert(worker, contribution);
         promise!("exactly once", earlier.is_none(), "{worker:?} contributed twice to {attempt:?}");

@@ -338,6 +338,7 @@ impl Process {
         env.checker.skipped(&outcome, &record.late);
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
+        env.checker.requests.committed(&outcome, &mut self.toy.write().requests);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, record.summary.is_some(), env);
         }

@@ -3,6 +3,7 @@
 //! Its model is a few chunks, each of which says only which round and epoch it is of. Large states
 //! and slow callbacks are for the world in `crate::transfer`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
-    Backend, Call, Checkpoint, Error, Goal, Keeper, NON_FINITE_LIMIT, Owed, Performed, Position,
-    Task, Turn,
+    Backend, Call, Checkpoint, Error, Goal, Keeper, Kind, NON_FINITE_LIMIT, Owed, Performed,
+    Position, Task, Turn,
 };
 
 use super::Process;
@@ -22,7 +23,8 @@ use crate::checker::promise;
 use crate::env::{Env, host_of};
 use crate::harm::{Harm, Stuck};
 use crate::residual::ResidualFile;
-use crate::tokens::{Gradient, Outcome, Token};
+use crate::rng::mix;
+use crate::tokens::{Gradient, Outcome, Request, Token};
 use crate::toy::Toy;
 
 /// The smallest state that is sent in slices.
@@ -67,6 +69,8 @@ pub struct Trainer {
     flush_awaited_for: Option<u32>,
     /// The state that is being written over its model.
     incoming: Option<Bytes>,
+    /// By chunk, in a job that shares no model.
+    incoming_owed: BTreeMap<usize, Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -386,7 +390,7 @@ impl Process {
             Move::GoOn { .. } if trainer.wants_to_leave => {
                 trainer.flush_awaited_for.get_or_insert(0);
                 if env.checker.has_owed_sums {
-                    self.worker.leave_by_owed_round();
+                    self.worker.feed_optimizer();
                 }
                 let patience = env.leavers_patience();
                 let (until, stays_until) = (now + patience, now + LONGEST_STAY.min(patience / 2));
@@ -509,7 +513,12 @@ impl Process {
             Task::Read { id, index, .. } => Outcome::Read(read(id, index)),
             Task::Prepare(outline) => {
                 self.trainer.incoming = Some(content(outline.position.round, &outline.codec[..8]));
+                self.trainer.incoming_owed.clear();
                 Outcome::Prepared
+            }
+            Task::Write { chunk, index, .. } if !env.scenario.shares_model => {
+                self.trainer.incoming_owed.insert(index, chunk.bytes);
+                Outcome::Written
             }
             Task::Write { chunk, .. } => {
                 promise!("agreement", chunk.bytes == state, "a chunk is of another model");
@@ -519,7 +528,13 @@ impl Process {
                 let position = outline.position;
                 self.note(env, format_args!("loads a model at round {}", position.round));
                 self.toy.write().load_state(position.step, &outline.codec).expect("it is whole");
-                let owed = outline.header.get(1..).map(Token::owed_in);
+                let chunks = Vec::from_iter(self.trainer.incoming_owed.values().cloned()).concat();
+                let owed = match env.scenario.shares_model {
+                    true => outline.header.get(1..).map(Token::owed_in),
+                    false => {
+                        (outline.header != Owed::header(None)).then(|| Token::owed_in(&chunks))
+                    }
+                };
                 env.stats.copies_with_an_owed_sum += u64::from(owed.is_some());
                 self.toy.write().set_owed(owed.map(|tokens| Token::owe(&tokens)));
                 env.checker.loaded(self.id(), position);
@@ -573,20 +588,22 @@ impl Process {
             Order::Rush => self.trainer.rushes = true,
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
-            Order::Flush => {
-                // Under `join`, one job may have both kinds.
-                let owes = env.checker.has_owed_sums && self.worker.seen().round % 4 != 3;
-                match owes {
-                    true => self.worker.request_owed_round(),
-                    false => self.worker.request_flush(None),
+            Order::Request(kind) => self.request(kind, None),
+            Order::Flush if !env.checker.has_owed_sums => self.request(Kind::Flush, None),
+            // Under `join`, one job may have several kinds, also side by side.
+            Order::Flush => match mix(env.now().as_nanos() as u64) % 8 {
+                0 => self.request(Kind::Flush, None),
+                1 => {
+                    self.request(Kind::Owed, None);
+                    self.request(Kind::Plain, Some(self.worker.seen().step + 1));
                 }
-                // An owed round that it has yet to be given may already be the answer.
-                let is_answered = owes
-                    && self.consensus().position().owed_round >= Some(self.worker.seen().round);
-                if !is_answered {
-                    self.trainer.flush_awaited_for.get_or_insert(0);
+                ahead @ 2..=4 => {
+                    self.request(Kind::Owed, None);
+                    self.request(Kind::Flush, Some(self.worker.seen().step + ahead - 1));
                 }
-            }
+                5 => self.request(Kind::Owed, Some(self.worker.seen().step + 3)),
+                _ => self.request(Kind::Owed, None),
+            },
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
                 self.worker.write_off_absentee(of);
@@ -594,6 +611,19 @@ impl Process {
             Order::Close => self.close(env),
             Order::CloseAfterStep => self.trainer.is_in_last_step = true,
         }
+    }
+
+    fn request(&mut self, kind: Kind, step: Option<u64>) {
+        let (seen, position) = (self.worker.seen(), self.consensus().position());
+        self.worker.request(kind, step);
+        let earliest = if kind == Kind::Owed { seen.step } else { position.step };
+        // An owed round that it has yet to be given may already be the answer.
+        let is_answered = kind == Kind::Owed && position.latest[kind] >= Some(earliest);
+        if step.is_none() && !is_answered {
+            self.trainer.flush_awaited_for.get_or_insert(0);
+        }
+        let step = step.unwrap_or(earliest);
+        self.toy.write().requests.push(Request { kind, step, since: None });
     }
 
     fn interrupt(&mut self, repeats: bool, env: &mut Env) {

@@ -114,6 +114,7 @@ impl World {
             State::ToldOfAClose => {
                 self.env.checker.losses.told.get(&name).is_some_and(|it| it.cause == Cause::Closed)
             }
+            State::Owes => self.processes.get(&host).is_some_and(|it| it.worker.owed().is_some()),
             State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
@@ -188,7 +189,7 @@ impl World {
                 self.disturb_until(now + time);
                 self.tell(host, Input::Order(Order::Hang(now + time)));
             }
-            Deed::Flush => self.tell(host, Input::Order(Order::Flush)),
+            Deed::Request(kind) => self.tell(host, Input::Order(Order::Request(kind))),
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
             Deed::Close => {
                 self.count(Harm::Close);

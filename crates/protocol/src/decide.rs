@@ -27,7 +27,7 @@ pub struct Candidate {
     pub holds: Vec<ResidualVersion>,
     /// The members of the ring that it asks, whose end it has proved on its own machine.
     pub ended: MemberSet,
-    /// It is too far behind to take part in a round, and asks only to be listed as having left.
+    /// It takes part in no further round, and asks only to be listed as having left.
     pub leaves: bool,
 }
 

@@ -84,6 +84,8 @@ pub enum Order {
     /// Closes once it has been given its next step.
     CloseAfterStep,
     Leave,
+    /// It is to leave, and first ends any call in which it is catching up, as a `Job` does.
+    Signal,
     /// For the earliest that is possible.
     Request(Kind),
     /// For what its job's kind allows, now or for a later step.

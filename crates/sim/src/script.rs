@@ -23,6 +23,7 @@
 //! stall W                      its next job on a chunk never ends
 //! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its heirs for as long as that takes
+//! signal W                     the same, and it does not first finish catching up
 //! flush W                      it asks for one, so a leave that follows has nothing to hand over
 //! owe W                        it asks for an owed round
 //! close W                      its script ends with the next step that it is given
@@ -33,6 +34,7 @@
 //! diverge W                    its next vote is for other bits
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
+//! slow W for 20s               its link
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
 //! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
@@ -109,8 +111,10 @@ pub(crate) enum Deed {
     CopyFiles,
     Pause(Duration),
     Crawl(Duration),
+    Slow(Duration),
     Hang(Duration),
     Leave,
+    Signal,
     Request(Kind),
     Close,
     Interrupt,
@@ -156,12 +160,16 @@ pub enum State {
     Served,
     /// Its gradient is in a step that began after the script came to this line.
     Counts,
+    /// The newest view lists it as having left, or lacks it.
+    LetGo,
     /// Its `leave` has ended with all its residual handed over or flushed.
     Cleared,
     /// Its process has not given a copy up for a later one.
     Steady,
     /// Its process has asked for a chunk of a copy.
     Fetches,
+    /// Its caller's next round is an owed one.
+    WillOwe,
     /// Its caller holds an owed sum.
     Owes,
     /// In lockstep: it has ended with word that a worker has closed.
@@ -242,6 +250,8 @@ impl Script {
             [who @ .., "steady"] => (who, State::Steady),
             [who @ .., "told-of-a-close"] => (who, State::ToldOfAClose),
             [who @ .., "fetches"] => (who, State::Fetches),
+            [who @ .., "will-owe"] => (who, State::WillOwe),
+            [who @ .., "let-go"] => (who, State::LetGo),
             [who @ .., "owes"] => (who, State::Owes),
             [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),
@@ -306,8 +316,10 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("copy-files", None) => Deed::CopyFiles,
         ("pause", Some(time)) => Deed::Pause(time),
         ("crawl", Some(time)) => Deed::Crawl(time),
+        ("slow", Some(time)) => Deed::Slow(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
+        ("signal", None) => Deed::Signal,
         ("flush", None) => Deed::Request(Kind::Flush),
         ("owe", None) => Deed::Request(Kind::Owed),
         ("close", None) => Deed::Close,

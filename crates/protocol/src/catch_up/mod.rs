@@ -240,7 +240,7 @@ impl<S: Kept> CatchUp<S> {
 
     /// Whether we ask to be let go as we are. A ring that is blocked writes no view without us.
     fn leaves_from_behind(&self, worker: &Consensus) -> bool {
-        self.needs_snapshot() && worker.can_leave_from_behind() && !self.is_ring_blocked()
+        worker.can_leave_from_behind() && !self.is_ring_blocked()
     }
 
     fn is_ring_blocked(&self) -> bool {

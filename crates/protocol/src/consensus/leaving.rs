@@ -5,8 +5,8 @@
 //! the driver hands in no gradient to each round, at once, so nobody waits for it. If the driver
 //! loses patience and closes, what is left of the residual is written off.
 //!
-//! An evicted leaver first replays its way back in. If it cannot, a view lets it go from outside.
-//! Where that will not do, it fetches a copy as any worker would, and drops the model's part of it.
+//! A view lets an evicted leaver go from outside. Where that will not do, it comes back in as any
+//! worker would, and drops the model's part of a copy.
 
 use std::time::Duration;
 
@@ -243,7 +243,7 @@ impl Consensus {
         self.ask_whether_job_is_over(now);
         self.end_stay(now);
         self.cast_withheld_vote(now);
-        if self.is_needed() || self.may_be_the_last() {
+        if self.is_needed() || self.must_be_counted() {
             return;
         }
         // A view may have been written before its writer heard that we step out.

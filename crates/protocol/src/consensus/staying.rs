@@ -78,11 +78,12 @@ impl Consensus {
         self.has_heirs() && self.are_all_leaving()
     }
 
-    /// Whether we must stay for a round even with no residual, to see if the others are leaving too.
-    pub(super) fn may_be_the_last(&self) -> bool {
+    /// Whether we must stay for a round even with no residual, to see who else is leaving: we may be
+    /// among the last, or leave fewer than `min_workers` behind.
+    pub(super) fn must_be_counted(&self) -> bool {
         self.stay.until.is_some()
             && self.stay.way_out.is_none()
-            && self.has_heirs()
+            && (self.has_heirs() || self.view.quorum.floor() > 1)
             && self.stayers() > 0
     }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use ringsum_engine::HELD_CHUNK;
 
+use super::handing::Departure;
 use super::{Level, Outcome, Worker};
 use crate::backend::Backend;
 use crate::blocked::Blocked;
@@ -168,6 +169,8 @@ impl Call {
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
             Goal::Leave { stays_until, .. } => {
+                let step = worker.delivery.seen.step;
+                worker.departure.get_or_insert(Departure { step, has_missed_gradients: false });
                 worker.consensus.leave(stays_until);
                 relay(worker, now);
             }
@@ -404,6 +407,7 @@ impl Call {
                 }
                 worker.catch_up.caller_is_here(now);
                 if std::mem::take(&mut self.has_loaded) {
+                    worker.departure.iter_mut().for_each(|it| it.has_missed_gradients = true);
                     worker.snapshots.machine.call_ended(now);
                     *limit = WaitLimit::new(now);
                     relay(worker, now);
@@ -491,6 +495,7 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
         }
     }
     let outcome = worker.delivery.give()?;
+    worker.departure.iter_mut().for_each(|it| it.has_missed_gradients |= outcome.has_gradients());
     settle_ignored_load(worker);
     Some(Turn::Return(Ok(Some(outcome))))
 }

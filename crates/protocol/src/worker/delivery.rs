@@ -74,6 +74,12 @@ pub struct Outcome<B: Backend> {
     pub attempts: u32,
 }
 
+impl<B: Backend> Outcome<B> {
+    pub(super) fn has_gradients(&self) -> bool {
+        self.sums.is_some() && !self.round.members.is_empty()
+    }
+}
+
 struct Skipped<B: Backend> {
     outcome: Outcome<B>,
     /// The codec's state before it, if it is a step.

@@ -2,13 +2,22 @@
 
 use std::time::Duration;
 
-use super::Worker;
+use super::{Outcome, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{Query, Reply};
+use crate::decide::Proposal;
 use crate::error::Error;
 use crate::handover::Parts;
 use crate::history::shard::Shard;
-use crate::view::{ResidualVersion, RingId};
+use crate::view::{ResidualVersion, RingId, WriteOff};
+
+/// The caller's model, which has stood still since it called `leave`.
+#[derive(Clone, Copy)]
+pub(super) struct Departure {
+    pub step: u64,
+    /// A later step has had some, or a copy hides whether one has.
+    pub has_missed_gradients: bool,
+}
 
 impl<B: Backend> Worker<B> {
     pub(super) fn fetch_parts(&mut self, now: Duration) {
@@ -41,18 +50,38 @@ impl<B: Backend> Worker<B> {
             || leavers.any(|it| self.consensus.parts_left(it) == Parts::NONE)
     }
 
+    /// Has a view announce that the leave which follows gives up part of our residual.
+    pub fn disinherit(&mut self, why: &str) {
+        let (worker, ring) = (self.consensus.me().name.clone(), self.consensus.view().ring.number);
+        let step = self.delivery.seen.step;
+        self.watch.list_damage(worker.clone(), (step, ring), why, &mut self.outbox);
+        self.consensus.propose(Proposal::Damaged { worker, ring, step: Some(step) });
+    }
+
     /// Once a leave has ended: whether it has lost nothing, and the job can go on.
     pub fn verdict_on_leaving(&self) -> Result<bool, Error> {
-        let consensus = &self.consensus;
+        let (consensus, me) = (&self.consensus, &self.consensus.me().name);
         if consensus.takes_the_last_step_along() && !matches!(self.failure, Some(Error::Closed)) {
-            return Err(Error::RingDead(format!(
-                "{} has left as one of the last members, and the evicted workers lack the job's \
-                 latest steps, so the job ends here. Save this worker's model, and start the job \
-                 again from that; a longer timeout would have given them more time to return",
-                consensus.me().name
-            )));
+            // An older model must not be saved over that of a member which has left later.
+            return match self.has_the_last_model() {
+                true => Err(Error::RingDead(format!(
+                    "{me} has left as one of the last members, and the evicted workers lack the \
+                     job's latest steps, so the job ends here. Save this worker's model, and start \
+                     the job again from that; a longer timeout would have given them more time to \
+                     return"
+                ))),
+                false => Ok(false),
+            };
         }
-        Ok(consensus.is_clear() && !consensus.has_left_too_few())
+        let is_since = |lost: &&WriteOff| self.departure.is_some_and(|it| lost.step >= it.step);
+        let has_lost = self.write_offs().filter(is_since).any(|lost| lost.worker == *me);
+        Ok(consensus.is_clear() && !has_lost && !consensus.has_left_too_few())
+    }
+
+    fn has_the_last_model(&self) -> bool {
+        self.departure.is_some_and(|it| !it.has_missed_gradients)
+            && !self.unseen().any(Outcome::has_gradients)
+            && self.consensus.position().round >= self.consensus.view().start.round
     }
 
     /// An heir may ask before we have seen the view that it has, or have settled by that.

@@ -45,6 +45,7 @@ pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn};
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
 use self::exchange::{Membership, Ready, Reduction};
+use self::handing::Departure;
 use self::inquiry::Inquiry;
 pub use self::inquiry::Rates;
 pub use self::job::{ChunkJob, Done};
@@ -53,7 +54,7 @@ pub use self::output::{Level, Milestone, Output, Record};
 use self::settling::Settling;
 pub use self::settling::{Settle, Settled};
 use self::snapshots::Snapshots;
-use self::watch::Watch;
+use self::watch::{DROPPED, Watch};
 use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
@@ -120,6 +121,7 @@ pub struct Worker<B: Backend> {
     copied_at: Option<u64>,
     /// Where a restart's load was ignored, and whether its checkpoint was exact.
     ignored_load: Option<(Position, bool)>,
+    departure: Option<Departure>,
     /// Why we cannot go on. It is never cleared.
     failure: Option<Error>,
 }
@@ -180,6 +182,7 @@ impl<B: Backend> Worker<B> {
             advanced: now,
             caught_up_in: None,
             ignored_load: None,
+            departure: None,
             copied_at: consensus.rank().is_none().then_some(view.start.round),
             failure: None,
             settings,
@@ -522,7 +525,7 @@ impl<B: Backend> Worker<B> {
                 droppers.into_iter().filter_map(|rank| names.get(usize::from(rank))).cloned()
             {
                 let ring = view.ring.number;
-                self.watch.list_damage(worker.clone(), at.step, ring, &mut self.outbox);
+                self.watch.list_damage(worker.clone(), (at.step, ring), DROPPED, &mut self.outbox);
                 self.consensus.propose(Proposal::Damaged { worker, ring, step: Some(at.step) });
             }
             if let Some(ring) = self.backend.read().loss() {

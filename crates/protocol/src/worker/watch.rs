@@ -20,6 +20,7 @@ const WRITE_OFFS_KEPT: usize = 4096;
 const MOST_THAT_ALL_WARN: usize = 32;
 const FIRST_THAT_WARN: usize = 2;
 const MOST_WRITE_OFFS_LOGGED: usize = 4;
+pub(super) const DROPPED: &str = "a damaged or unwanted part of it was dropped";
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -153,10 +154,16 @@ impl Watch {
     }
 
     /// A view will tell those that were away, but may come many steps later.
-    pub fn list_damage(&mut self, worker: String, step: u64, ring: u32, outbox: &mut Outbox) {
+    pub fn list_damage(
+        &mut self,
+        worker: String,
+        (step, ring): (u64, u32),
+        why: &str,
+        outbox: &mut Outbox,
+    ) {
         self.damaged.insert((worker.clone(), step));
         let lost = WriteOff { worker, norm: f64::NAN, step, ring };
-        self.write_off(lost, "a damaged or unwanted part of it was dropped", outbox);
+        self.write_off(lost, why, outbox);
     }
 
     /// For when no view can be expected to announce it.
@@ -164,7 +171,7 @@ impl Watch {
         let (step, ring) = (consensus.position().step, consensus.view().ring.number);
         for worker in consensus.unannounced_damage() {
             if !self.damaged.iter().any(|(listed, _)| *listed == worker) {
-                self.list_damage(worker, step, ring, outbox);
+                self.list_damage(worker, (step, ring), DROPPED, outbox);
             }
         }
     }

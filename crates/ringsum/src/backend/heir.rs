@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Workspace;
 use super::discard::predates_discard;
+use super::owed::Share;
 
 const RUN_VALUES: usize = 64;
 const RUN_BYTES: usize = size_of::<f32>() * RUN_VALUES;
@@ -89,11 +90,11 @@ impl Inheritance {
 }
 
 impl Workspace {
-    /// Keeps heirs from taking the debts that no step would repay, and returns their tensors.
-    pub fn prepare_to_leave(&self) -> Vec<usize> {
+    /// Keeps heirs from taking the debts that no step would repay, and says so if there are any.
+    pub fn prepare_to_leave(&self) -> Option<String> {
         let estate = &mut *self.estate.lock();
         (estate.is_leaving, estate.stale) = (true, self.debts.stale(true));
-        estate.stale.clone()
+        self.why_stale(&estate.stale)
     }
 
     fn groups_in_a_segment(&self) -> usize {
@@ -159,11 +160,12 @@ impl Heir for Workspace {
         Some(bytes.into())
     }
 
-    /// An attempt that drops any of our own residual takes nothing, or it would drop that too. One
-    /// that takes a share of an owed sum may.
+    /// An attempt that drops any of our own residual takes nothing, or it would drop that too. But a
+    /// discarded tensor is written off on every worker, and so in what we inherit.
     fn inherit(&mut self, at: Position, gone: Parts, portions: &[Portion]) -> bool {
-        let keeps_all = self.codec.fates().iter().all(|&fate| fate == Fate::Counts)
-            && self.residual.share.is_none();
+        let keeps_all =
+            self.codec.fates().iter().all(|it| matches!(it, Fate::Counts | Fate::Discarded))
+                && !self.residual.share.as_ref().is_some_and(Share::voids);
         let with_void = |it: &Portion| Some((it.clone(), self.void_in(it, at.step)?));
         let taken = keeps_all.then(|| portions.iter().map(with_void).collect()).flatten();
         let (takes, portions): (_, Vec<_>) = (taken.is_some(), taken.unwrap_or_default());

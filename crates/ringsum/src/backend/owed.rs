@@ -86,6 +86,10 @@ impl Share {
         Self { owed, members: members as f32, void }
     }
 
+    pub(super) fn voids(&self) -> bool {
+        !self.void.is_empty()
+    }
+
     /// The `accounts` are of these `values` of the whole.
     pub fn add_to(&self, accounts: &mut Accounts<'_>, values: Range<usize>) {
         for void in &self.void {

@@ -186,9 +186,10 @@ impl Ring {
         caller: &mut dyn Caller,
     ) -> Result<bool, Error> {
         let [stays_until, until] = [stay, timeout].map(|it| self.node.now().saturating_add(it));
-        if self.runtime.lock().is_some() {
-            let stale = self.node.workspace.read().prepare_to_leave();
-            self.announce_stale(self.next_step(), &stale);
+        let is_open = self.runtime.lock().is_some();
+        if let Some(why) = is_open.then(|| self.node.workspace.read().prepare_to_leave()).flatten()
+        {
+            self.node.update(|state, _| state.worker.disinherit(&format!("part of it {why}")));
         }
         let left = self.call(Goal::Leave { until, stays_until }, caller);
         let verdict = self.node.state.lock().worker.verdict_on_leaving();

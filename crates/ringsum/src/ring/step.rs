@@ -172,24 +172,12 @@ impl Ring {
         Ok(self.call(Goal::NextMissed, caller)?.map(|outcome| self.step_of(outcome)))
     }
 
-    pub(super) fn announce_stale(&self, step: u64, tensors: &[usize]) {
-        let Some(&first) = tensors.first() else { return };
-        let (name, count) = (&self.layout().tensors()[first].name, tensors.len());
-        let why = format!(
-            "a spike or a fall has left it far above the gradient in {count} of the tensors, such \
-             as {name}, whose steps would never repay it. The others keep theirs"
-        );
-        let worker = self.node.config.name.clone();
-        self.node.update(|state, _| state.worker.write_off_at(step, worker, f64::NAN, &why));
-    }
-
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         self.can_finish.store(true, Relaxed);
         let result = sums.as_ref().and_then(|sums| sums.result.clone());
         self.last_result.lock().clone_from(&result);
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
-        sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
         let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         let (flushed, is_owed) = (at.is_flush() && !at.is_owed_round(), at.is_owed_round());

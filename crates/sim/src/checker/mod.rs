@@ -8,6 +8,7 @@ mod quorum;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,6 +98,13 @@ impl Checker {
 
     pub fn round_count(&self) -> u64 {
         self.rounds.len() as u64
+    }
+
+    /// Whether any of these rounds was a step that had a gradient.
+    pub fn has_gradients(&self, rounds: Range<u64>) -> bool {
+        let outcomes = rounds.filter_map(|it| self.rounds.get(&it).or(self.passed_over.get(&it)));
+        let mut tokens = outcomes.flat_map(|outcome| outcome.sum.iter().flat_map(|it| it.iter()));
+        tokens.any(|token| matches!(token, Token::Bulk(_)))
     }
 
     pub fn has_counted_since(&self, worker: Name, step: u64) -> bool {

@@ -62,6 +62,8 @@ pub struct Trainer {
     /// It comes to its next load only after it has sent a gradient.
     rushes: bool,
     wants_to_leave: bool,
+    /// The round that its model was of when it called `leave`.
+    left_at: u64,
     is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
     loads_before: Option<u64>,
@@ -236,6 +238,16 @@ impl Process {
                     matches!(purpose, Purpose::CatchUp) || env.rng.percent(CATCHES_UP_PERCENT);
             }
             (Purpose::Leave, result) => {
+                let is_told_to_save = self.worker.verdict_on_leaving().is_err();
+                let missed = env
+                    .checker
+                    .has_gradients(self.trainer.left_at..self.consensus().position().round);
+                promise!(
+                    "checkpoint",
+                    !(is_told_to_save && missed),
+                    "{:?} is to save an old model",
+                    self.name
+                );
                 match result {
                     Ok(_) if self.consensus().is_clear() => {
                         let is_told = !env.checker.unannounced.contains(&self.id());
@@ -389,6 +401,7 @@ impl Process {
             }
             Move::GoOn { .. } if trainer.wants_to_leave => {
                 trainer.flush_awaited_for.get_or_insert(0);
+                trainer.left_at = self.worker.seen().round;
                 if env.checker.has_owed_sums {
                     self.worker.feed_optimizer();
                 }
@@ -588,6 +601,12 @@ impl Process {
             Order::Rush => self.trainer.rushes = true,
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
+            Order::Signal => {
+                self.trainer.wants_to_leave = true;
+                if !self.worker.is_caught_up() {
+                    self.stop_catching_up(env);
+                }
+            }
             Order::Request(kind) => self.request(kind, None),
             Order::Flush if !env.checker.has_owed_sums => self.request(Kind::Flush, None),
             // Under `join`, one job may have several kinds, also side by side.
@@ -611,6 +630,15 @@ impl Process {
             Order::Close => self.close(env),
             Order::CloseAfterStep => self.trainer.is_in_last_step = true,
         }
+    }
+
+    fn stop_catching_up(&mut self, env: &mut Env) {
+        let catches_up = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::CatchUp);
+        let Some((call, ..)) = self.trainer.call.take_if(catches_up) else {
+            return self.interrupt(false, env);
+        };
+        call.end(&mut self.worker, Some(&Error::Caller(Arc::new(std::fmt::Error))), env.now());
+        self.make(Move::GoOn { catches_up: false }, env);
     }
 
     fn request(&mut self, kind: Kind, step: Option<u64>) {

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ringsum_protocol::Fault;
 use ringsum_protocol::lockstep::Cause;
+use ringsum_protocol::{Fault, Reason};
 
 use super::World;
 use crate::agenda::{Event, Input, Order};
@@ -114,6 +114,13 @@ impl World {
             State::ToldOfAClose => {
                 self.env.checker.losses.told.get(&name).is_some_and(|it| it.cause == Cause::Closed)
             }
+            State::WillOwe => {
+                self.processes.get(&host).is_some_and(|it| it.worker.seen().is_owed_round())
+            }
+            State::LetGo => {
+                let absentee = self.env.checker.newest_view().absentee(&format!("{name:?}"));
+                !is_member && absentee.is_none_or(|it| it.reason == Reason::Left)
+            }
             State::Owes => self.processes.get(&host).is_some_and(|it| it.worker.owed().is_some()),
             State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
@@ -184,6 +191,7 @@ impl World {
                 self.count(Harm::Pause);
                 self.env.hosts[host].crawl = Some(time);
             }
+            Deed::Slow(time) => _ = self.env.scenario.sickness.links.insert(host, now..now + time),
             Deed::Hang(time) => {
                 self.count(Harm::Hang);
                 self.disturb_until(now + time);
@@ -191,6 +199,10 @@ impl World {
             }
             Deed::Request(kind) => self.tell(host, Input::Order(Order::Request(kind))),
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
+            Deed::Signal => {
+                self.do_to(host, Deed::Leave);
+                self.tell(host, Input::Order(Order::Signal));
+            }
             Deed::Close => {
                 self.count(Harm::Close);
                 self.tell(host, Input::Order(Order::CloseAfterStep));

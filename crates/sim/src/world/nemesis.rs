@@ -162,7 +162,11 @@ impl World {
             Harm::Close => self.tell(victim, Input::Order(Order::Close)),
             Harm::Leave => {
                 env.checker.leaves(name);
-                self.tell(victim, Input::Order(Order::Leave));
+                let is_sudden = one_way && !self.director.is_at_work();
+                self.tell(
+                    victim,
+                    Input::Order(if is_sudden { Order::Signal } else { Order::Leave }),
+                );
             }
             Harm::Flush => self.tell(victim, Input::Order(Order::Flush)),
             Harm::Rollback => {

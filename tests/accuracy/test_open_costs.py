@@ -21,7 +21,7 @@ def test_stale_above_writes_off_only_a_debt_far_above_the_steps(job, size, steps
     for each in [1] * 10 + [size] * steps + [1] * 40:
         bytes_of_a_step(job, rings, each)
     for ring in rings:
-        expected = [(ring.name, 10 + steps + 32)] * (size > 16)
+        expected = [(each.name, 10 + steps + 32) for each in rings if size > 16]
         assert [(lost.worker, lost.step) for lost in ring.write_offs] == expected
         assert np.abs(ring.residuals()["weight"]).max() < 100
 

@@ -186,8 +186,9 @@ def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
         rings[0].request_flush()
         assert largest_sum(rings, 1) < 100 * usual
     lost = [[(it.worker, it.step) for it in ring.write_offs] for ring in rings]
-    assert lost[:3] == [[(ring.name, 33)] for ring in rings[:3]]
-    assert [worker for worker, _ in lost[3]] == ["w3"]
+    for listed in map(sorted, lost):
+        assert listed[:3] == [(ring.name, 33) for ring in rings[:3]]
+        assert [worker for worker, _ in listed[3:]] == ["w3"]
 
 
 def test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model(job):

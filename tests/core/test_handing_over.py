@@ -79,6 +79,20 @@ def test_a_discard_reaches_a_residual_in_transit(job: Job, names: list[str] | No
     np.testing.assert_allclose(books.gain, owed, atol=0.02)
 
 
+def test_heirs_that_discard_a_tensor_in_every_step_inherit_the_others(job: Job) -> None:
+    *others, leaver = rings = job.found(3)
+    job.step(rings)
+    owed, books = total([leaver.residuals()]), Books(job, others)
+    leaving = step_out(job, books, leaver)
+    while not leaving.done():
+        for ring, step in zip(others, books.steps, strict=True):
+            ring.discard(step, ["bias"])
+        books.step()
+    is_kept = total([{key: np.full(SHAPES[key], key != "bias") for key in SHAPES}]) > 0
+    assert leaving.result()
+    np.testing.assert_allclose(books.gain[is_kept], owed[is_kept], atol=0.02)
+
+
 def test_a_load_makes_a_residual_in_transit_void(job: Job) -> None:
     *others, leaver = rings = job.found(3)
     state = leaver.state_dict()
@@ -165,7 +179,8 @@ def test_a_debt_far_above_the_steps_is_written_off_aloud_and_not_inherited(job: 
     books = Books(job, others)
     leaving = step_out(job, books, leaver)
     books.step_until(leaving, 0.0)
-    assert [lost.worker for lost in leaver.write_offs] == ["w2"]
+    assert not leaving.result()
+    assert [[lost.worker for lost in ring.write_offs] for ring in rings] == [["w2"]] * 3
     assert abs(books.gain - owed).max() < 1e-3 * abs(total([others[0].residuals()])).max()
 
 

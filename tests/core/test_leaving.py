@@ -1,6 +1,7 @@
 """Nobody waits for a worker that calls `leave()`, and it loses nothing or says so."""
 
 import contextlib
+import logging
 import math
 import time
 from collections.abc import Sequence
@@ -47,11 +48,16 @@ def test_those_that_stay_inherit_the_residuals_of_those_that_leave(
 
 
 @pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
-def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None:
+def test_an_evicted_worker_leaves_without_coming_back(
+    job: Job, callbacks: Any, caplog: pytest.LogCaptureFixture
+) -> None:
     *others, leaver = rings = job.found(3, step_timeout=2, **callbacks)
     job.step(rings)
     job.step(others)
+    caplog.set_level(logging.INFO, "ringsum")
     assert_they_leave(job, others, [leaver])
+    until(lambda: "has 2 members" in caplog.text)
+    assert "has 3 members" not in caplog.text
 
 
 def test_a_worker_that_is_too_far_behind_to_replay_still_hands_over(job: Job) -> None:
@@ -139,6 +145,17 @@ def test_the_last_members_are_told_that_the_job_ends_though_they_need_no_flush(j
     assert all(isinstance(error, ringsum.RingDead) for error in errors)
 
 
+def test_only_the_leaver_that_has_the_last_step_is_told_to_save(job: Job) -> None:
+    last, early, _ = rings = job.found(3, min_workers=2, step_timeout=2)
+    job.step(rings)
+    job.step([last, early])
+    leaving = job.start(early.leave, math.inf, stay=5)
+    assert last.allreduce(gradient(SHAPES, 2)).members == ("w0",)
+    with pytest.raises(ringsum.RingDead, match="Save this worker's model"):
+        last.leave(math.inf, stay=1)
+    assert leaving.result() is False
+
+
 def test_leavers_make_no_step_while_the_only_other_script_is_late(job: Job) -> None:
     stayer, *leavers = rings = job.found(3, straggler_wait=1.0, min_workers=2)
     job.step(rings)
@@ -193,7 +210,7 @@ def test_a_ring_at_min_workers_flushes_for_a_leaver_and_then_waits_for_a_newcome
     assert stayer.write_offs == []
 
 
-@pytest.mark.parametrize(("workers", "bits"), [(3, 2), (3, 32), (4, 2)])
+@pytest.mark.parametrize(("workers", "bits"), [(3, 2), (3, 32), (4, 2), (4, 32)])
 def test_leavers_that_min_workers_needs_stay_until_a_newcomer_has_come(
     job: Job, caplog: pytest.LogCaptureFixture, workers: int, bits: int
 ) -> None:

@@ -70,6 +70,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         join_timeout: forever,
         write_off_after: forever,
         shares_model: false,
+        is_stateless: true,
         same_start: false,
         repeats_work: false,
         history: Some(4),

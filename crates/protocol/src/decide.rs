@@ -186,19 +186,16 @@ impl Decision<'_> {
         for candidate in candidates {
             next.admit(candidate);
         }
-        let is_given_up = |absentee: &Absentee| {
-            let of = absentee.worker.incarnation;
-            self.proposals.contains(&Proposal::WriteOff { of })
-                || self.proposals.contains(&Proposal::GaveUp { of })
-        };
-        let holders = next.absent.iter().filter(|it| it.reason.keeps_its_place());
+        // A view that lacks a quorum cannot lower the size, and so keeps those that hold its places.
+        let is_given_up =
+            |it: &Absentee| self.is_given_up(it) && (is_backed || !it.reason.keeps_its_place());
         let goes =
             |absentee: &Absentee| going.iter().any(|it| it.worker.name == absentee.worker.name);
-        let (given_up, awaited): (Vec<_>, Vec<_>) =
-            holders.partition(|it| is_given_up(it) || goes(it));
-        let smaller = after_leaves.without(given_up.len(), next.members.len() + awaited.len());
+        let holders = next.absent.iter().filter(|it| it.reason.keeps_its_place());
+        let awaited = holders.filter(|it| !(is_given_up(it) || goes(it))).count();
         if is_backed {
-            next.quorum = smaller.of_ring(next.members.len());
+            let members = next.members.len();
+            next.quorum = after_leaves.within(members + awaited).of_ring(members);
         }
         // One side of a tie must not step alone, nor have the round commit on its own word.
         let is_alone = next.members.len() == 1 && !next.is_short();
@@ -208,10 +205,10 @@ impl Decision<'_> {
         (next.restored, next.split) = (self.memory != StoreState::Current, split);
         going.into_iter().for_each(|candidate| next.let_go(candidate));
         next.write_off_where(|absentee| {
-            absentee.reason == Reason::Closed
-                || (absentee.reason == Reason::Left && absentee.is_clear(end.epoch))
+            (absentee.reason == Reason::Left && absentee.is_clear(end.epoch))
                 || is_given_up(absentee)
         });
+        next.write_off_the_closed();
         for proposal in self.proposals {
             if let Proposal::Damaged { worker, step, .. } = proposal {
                 let (worker, ring) = (worker.clone(), next.ring.number);
@@ -234,7 +231,18 @@ impl Decision<'_> {
         let out = evicted.chain(awaited.map(|it| (it.worker.incarnation, it.reason)));
         let departures =
             out.filter(|&(it, reason)| self.is_said_gone(it) || departs(reason)).count();
-        self.view.quorum.without(departures, places - departures)
+        let quorum = self.view.quorum;
+        if departures == 0 { quorum } else { quorum.within(places - departures) }
+    }
+
+    /// A leaver that closes before it has been let go has left all the same.
+    fn is_given_up(&self, Absentee { worker, reason, .. }: &Absentee) -> bool {
+        let of = worker.incarnation;
+        let was_leaving =
+            || self.view.rank_of(of).is_some_and(|it| self.reports.leaving.contains(it));
+        self.proposals.contains(&Proposal::WriteOff { of })
+            || self.proposals.contains(&Proposal::GaveUp { of })
+            || (*reason == Reason::Closed && was_leaving())
     }
 
     fn is_said_gone(&self, worker: Incarnation) -> bool {
@@ -246,7 +254,7 @@ impl Decision<'_> {
 
     /// One that must end, or has left, is still told so, should it be alive after all.
     fn reason_of(&self, Absentee { worker, reason, .. }: &Absentee) -> Reason {
-        let is_missed = reason.may_return() || *reason == Reason::Died;
+        let is_missed = reason.may_return() || matches!(reason, Reason::Died | Reason::Closed);
         match *reason {
             _ if is_missed && self.is_said_gone(worker.incarnation) => Reason::Gone,
             reason => self.unless_closed(worker.incarnation, reason),
@@ -563,6 +571,17 @@ impl View {
             (absentee.worker, absentee.reason) = (worker.clone(), Reason::Left);
         }
         self.write_off_where(|it| it.worker == *worker && !holds.contains(&it.version));
+    }
+
+    /// They have freed their residuals. They stay listed, or nothing would ever free their places.
+    fn write_off_the_closed(&mut self) {
+        let epoch = self.start.epoch;
+        let is_new = |it: &Absentee| it.reason == Reason::Closed && !it.version.is_zero(epoch);
+        let version = ResidualVersion { opened: self.ring.number, ..ResidualVersion::default() };
+        let emptied = |it: &Absentee| Absentee { version, norm: 0.0, ..it.clone() };
+        let closed = Vec::from_iter(self.absent.iter().filter(|it| is_new(it)).map(emptied));
+        self.write_off_where(is_new);
+        self.absent.extend(closed);
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {

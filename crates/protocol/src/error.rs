@@ -113,6 +113,12 @@ impl From<Failure> for Error {
                  the others, and they resume from a checkpoint"
                     .to_owned(),
             ),
+            Failure::HasStepped(steps) => Self::Join(format!(
+                "this worker cannot enter the job, which has made {steps} steps, since it would \
+                 count with other weights than the job's. Give every worker's join() the weights \
+                 as state=, so that it is sent them. If it needs none, or fetches them itself, \
+                 give stateless=True"
+            )),
             Failure::TooFarBehind { step, why } => Self::TooFarBehind(format!(
                 "this worker cannot catch up, since {why} step {step}; restart it from a recent \
                  checkpoint, or give join() save_state and load_state, or a longer history"

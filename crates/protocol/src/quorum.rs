@@ -53,12 +53,9 @@ impl Quorum {
         format!("min_workers is {here} here and {there} on {other}")
     }
 
-    /// After so many workers have given up their places, the size is that of the `holders` that are
-    /// left. It may not have fallen, if newcomers had filled those places already.
-    pub(crate) fn without(self, departures: usize, holders: usize) -> Self {
-        if departures == 0 {
-            return self;
-        }
+    /// The size has no more places than these `holders`: members, and absentees that are awaited.
+    /// A departure need not lower it, if a newcomer had filled that place already.
+    pub(crate) fn within(self, holders: usize) -> Self {
         let workers = self.workers.min(holders).max(self.floor());
         let min_workers = self.fixed_min().unwrap_or(self.min_workers.min(workers / 2 + 1));
         Self { workers, min_workers, ..self }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
 use crate::set::MemberSet;
-use crate::view::{Reason, View};
+use crate::view::View;
 
 /// The view that a member of a stopped ring acknowledges.
 #[derive(Clone, Debug)]
@@ -59,10 +59,11 @@ pub fn check_acks(ring: &View, standing: &Standing, acks: &MemberSet) -> Result<
     }
 }
 
-/// A majority, and so many that, as long as no new workers come, any `min_workers` leave no quorum.
+/// A majority, and so many that any `min_workers` of the job's size leave no quorum.
 fn quorum(ring: &View) -> usize {
     let members = ring.members.len();
-    let absent = ring.absent.iter().filter(|it| it.reason != Reason::Gone).count();
-    let known = ring.quorum.workers.max(members + absent);
-    (known + 1).saturating_sub(ring.quorum.min_workers).max(members / 2 + 1).min(members)
+    (ring.quorum.workers + 1)
+        .saturating_sub(ring.quorum.min_workers)
+        .max(members / 2 + 1)
+        .min(members)
 }

@@ -52,6 +52,8 @@ pub struct Config {
 
     /// The caller can save and load its model, so a newcomer is given a copy.
     pub shares_model: bool,
+    /// The caller needs no copy of a model to enter a job that has made steps.
+    pub is_stateless: bool,
     /// The job's first members, too, start from a copy of one member's model.
     pub same_start: bool,
     /// The caller computes a batch again if it is skipped.

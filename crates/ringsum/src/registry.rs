@@ -12,7 +12,7 @@ use std::future::ready;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -30,6 +30,9 @@ const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A member that waits for a view change reads the store ten times as often.
+const TEST_HOLDS_FOR: Duration = Duration::from_secs(1);
+
 /// By incarnation. Other releases read it, so it must never change.
 type Addresses = BTreeMap<u64, SocketAddr>;
 
@@ -41,6 +44,8 @@ pub struct Registry {
     /// The ended run of another secret that we found last.
     followed: Mutex<Option<u64>>,
     has_joined: AtomicBool,
+    /// When the store last took our test.
+    tested: Mutex<Option<Instant>>,
 }
 
 struct Keys {
@@ -48,13 +53,15 @@ struct Keys {
     rendezvous: String,
     note: String,
     addresses: String,
+    test: String,
 }
 
 impl Keys {
     fn of(job: &str) -> Self {
-        let [ring, rendezvous, note, addresses] =
-            ["ring", "rendezvous", "run", "addresses"].map(|key| format!("ringsum/{job}/{key}"));
-        Self { ring, rendezvous, note, addresses }
+        let [ring, rendezvous, note, addresses, test] =
+            ["ring", "rendezvous", "run", "addresses", "test"]
+                .map(|key| format!("ringsum/{job}/{key}"));
+        Self { ring, rendezvous, note, addresses, test }
     }
 }
 
@@ -67,6 +74,7 @@ impl Registry {
             keys: Keys::of(job),
             followed: Mutex::new(None),
             has_joined: AtomicBool::new(false),
+            tested: Mutex::new(None),
         })
     }
 
@@ -184,6 +192,16 @@ impl Registry {
     pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
         let (reading, challenge) = self.on_view(|it| async move { it.challenge().await }).await?;
         Ok((self.stored(reading)?, challenge))
+    }
+
+    /// Fails if the store takes no writes, as when it is full. To lose the swap is to pass too.
+    pub async fn test_write(&self) -> Result<(), StoreError> {
+        if self.tested.lock().is_none_or(|at| at.elapsed() >= TEST_HOLDS_FOR) {
+            let entry = self.store.find(&self.keys.test).await?.unchecked();
+            self.store.swap_in_clear(&self.keys.test, entry.version, &[]).await?;
+            *self.tested.lock() = Some(Instant::now());
+        }
+        Ok(())
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {

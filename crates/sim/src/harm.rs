@@ -17,6 +17,7 @@ pub enum Harm {
     Split,
     Flap,
     FalseSuspicion,
+    /// It is down, or only takes no writes.
     StoreOutage,
     /// Some workers' calls reach the store, but its answers are lost.
     StoreUnheard,

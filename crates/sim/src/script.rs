@@ -44,6 +44,7 @@
 //! rollback                     every script loads a checkpoint, two rounds from now
 //! cut W from W [for 2s]        `mute W to W` cuts one way only, and `heal` ends all cuts
 //! wipe store                   `restore store` brings back what it held before
+//! fill store for 5s            it takes no writes
 //! wait 500ms
 //!
 //! await W STATE                a mark: a run that does not reach it skips the rest
@@ -92,6 +93,7 @@ pub(crate) enum Line {
     Hire(usize),
     Cut { from: Hosts, to: Hosts, one_way: bool, lasts: Option<Duration> },
     Heal,
+    FillStore(Duration),
     WipeStore,
     RestoreStore,
     Wait(Duration),
@@ -210,6 +212,7 @@ impl Script {
             ["cut", sides @ ..] => cut(sides, "from", false),
             ["mute", sides @ ..] => cut(sides, "to", true),
             ["heal"] => Some(Line::Heal),
+            ["fill", "store"] => lasts.map(Line::FillStore),
             ["wipe", "store"] => Some(Line::WipeStore),
             ["restore", "store"] => Some(Line::RestoreStore),
             ["meter"] => Some(Line::Meter),

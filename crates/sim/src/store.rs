@@ -1,4 +1,4 @@
-//! The store: one value under compare-and-swap, which may be down, answer nobody, forget, or
+//! The store: one value under compare-and-swap, which may be down or full, answer nobody, forget, or
 //! come back from a backup.
 
 use std::sync::Arc;
@@ -24,6 +24,8 @@ pub struct Store {
     /// Every state that it has been in during this run of the job.
     pub backups: Vec<Backup>,
     pub down_until: Duration,
+    /// Until then it answers reads, and refuses writes.
+    pub full_until: Duration,
     /// Of all that a run notes, only its last commit is simulated here.
     pub note: RunNote,
     /// When it last came back with nothing, as the embedded coordinator does.
@@ -38,6 +40,11 @@ pub struct Backup {
 }
 
 impl Store {
+    /// The end of its outage of this kind.
+    pub fn outage(&mut self, is_only_full: bool) -> &mut Duration {
+        if is_only_full { &mut self.full_until } else { &mut self.down_until }
+    }
+
     pub fn note_of(&mut self, run: u64) -> &mut RunNote {
         if self.note.run != run {
             self.note = RunNote { run, ..RunNote::default() };
@@ -112,7 +119,10 @@ pub struct Call {
 }
 
 pub enum Operation {
-    Read,
+    /// It also `tests` that the store takes a write.
+    Read {
+        tests: bool,
+    },
     Swap {
         version: u64,
         view: Arc<View>,

@@ -135,13 +135,6 @@ def join(
     try:
         if watched and watched.refusal:
             raise JoinError(watched.refusal)
-        if core.next_step() and not (access or settings.stateless):
-            raise JoinError(
-                f"{settings.name} cannot enter job '{settings.job}', which has made "
-                f"{core.next_step()} steps, since it would count with other weights than the "
-                "job's. Give every worker's join() the weights as state=, so that it is sent them. "
-                "If it needs none, or fetches them itself, give stateless=True"
-            )
         _overwritten.discard(before)
         report_formed()
         scribe = None

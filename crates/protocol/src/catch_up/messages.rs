@@ -154,6 +154,8 @@ pub enum Failure {
     MembersDead,
     /// The members have loaded a checkpoint, and we cannot be given a copy of it.
     MissedCheckpoint,
+    /// The job has made so many steps, and our caller has only its first weights.
+    HasStepped(u64),
     /// This step cannot be replayed, and we have no model to load.
     TooFarBehind { step: u64, why: Unreplayable },
     /// Members hold different results for this round, which breaks the promise of agreement.

@@ -85,6 +85,8 @@ pub struct CatchUp<S> {
     me: Peer,
     /// The caller can load a model, and so can use a snapshot from any round.
     shares_model: bool,
+    /// The caller has neither that nor a way to do without, and we have yet to enter the job.
+    pub(crate) needs_step_zero: bool,
     /// Snapshots in a row whose following steps were gone by the time that they had been loaded.
     outrun_snapshots: u32,
     base: Base,
@@ -123,6 +125,7 @@ impl<S: Kept> CatchUp<S> {
         Self {
             me: worker.me().clone(),
             shares_model,
+            needs_step_zero: false,
             outrun_snapshots: 0,
             base: if worker.rank().is_some() { Base::Own } else { Base::Lacking },
             useless_before: if is_unlisted && shares_model { worker.view().start.round } else { 0 },
@@ -261,6 +264,7 @@ impl<S: Kept> CatchUp<S> {
 
     /// The caller has loaded a snapshot, which may have become too old since it was asked for.
     pub fn snapshot_loaded(&mut self, position: Position) {
+        self.needs_step_zero = false;
         let is_recent = position.round >= self.useless_before;
         self.base = if is_recent { Base::Snapshot } else { Base::Lacking };
         (self.replay, self.gap) = (Replay::new(self.history.sharding()), Gap::default());
@@ -406,6 +410,10 @@ impl<S: Kept> CatchUp<S> {
             (self.base, self.gap, self.ring) = (Base::Own, Gap::default(), None);
             (self.outrun_snapshots, self.polls) = (0, 0);
             return;
+        }
+        // An admission would raise the job's size, and its quorum, for a worker that must then go.
+        if self.needs_step_zero && self.target.step > 0 {
+            return self.fail(Failure::HasStepped(self.target.step));
         }
         let view = worker.view().clone();
         if self.is_checking_name(&view) {

@@ -103,7 +103,11 @@ pub enum Output {
     Disconnect(Incarnation),
     /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time. The
     /// read must take away any challenge, unless the store holds a view without us.
-    ReadStore,
+    ReadStore {
+        /// Our ring may choose to stop, and only a write could undo that. So the read must fail
+        /// unless the store also takes a write, to some other key.
+        tests: bool,
+    },
     /// Answer with [`Consensus::store_swapped`].
     SwapStore {
         version: u64,
@@ -152,6 +156,8 @@ enum StoreCall {
     Read {
         asked_in: RingId,
         held_proposals: bool,
+        /// Its answer may have our ring stop.
+        is_a_test: bool,
         surely_dead: MemberSet,
     },
     /// From outside a short ring, all of whose members we knew to be dead when we called.
@@ -228,7 +234,7 @@ pub struct Consensus {
     store_watched: Duration,
     lease: Lease,
     alibi: Alibi,
-    /// The store has answered since we took on our first proposal, so a change would not stall.
+    /// The store has passed a test since we took on our first proposal, so a change would not stall.
     store_is_up: bool,
     /// The version at which the store was found to have lost our view, and our round at the time.
     store_forgot: Option<(u64, u64)>,
@@ -532,7 +538,7 @@ impl Consensus {
             }
             (Body::IsStoreUp, Some(sender)) => {
                 self.store_askers.insert(self.view.members[sender].worker.incarnation);
-                self.read_store(now);
+                self.call_store(true, now);
             }
             (Body::StoreIsUp, Some(_)) => self.note_store_is_up(now),
             (Body::Refute, Some(sender)) => self.hear_refutation(sender),

@@ -288,7 +288,7 @@ impl Consensus {
 
     pub(crate) fn check_store_is_up(&mut self, now: Duration) {
         if now >= self.store_watched + TRY_STORE_EVERY {
-            self.read_store(now);
+            self.call_store(true, now);
         }
     }
 
@@ -303,7 +303,7 @@ impl Consensus {
         let every = WATCH_STORE_EVERY.min(self.lease.term() / 4);
         if self.watches_store() && now >= self.store_watched + every {
             self.read_store(now);
-        } else if !self.proposals.is_empty() {
+        } else if !(self.proposals.is_empty() && self.store_askers.is_empty()) {
             self.check_store_is_up(now);
         }
         self.stop_for_proposals(now);

@@ -16,12 +16,19 @@ const OUT_OF_REACH: &str = "the ring's first members cannot reach it, and their 
 
 impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
+        self.call_store(!self.proposals.is_empty(), now);
+    }
+
+    /// A ring that has stopped has nothing to lose, so each of its reads passes for a test.
+    pub(super) fn call_store(&mut self, tests: bool, now: Duration) {
         if self.store_call.is_none() {
             let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
             let surely_dead = self.surely_dead();
-            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, surely_dead });
+            let (is_a_test, tests) = (tests || self.is_stopped(), tests && !self.is_stopped());
+            self.store_call =
+                Some(StoreCall::Read { asked_in, held_proposals, is_a_test, surely_dead });
             self.store_watched = now;
-            self.outputs.push_back(Output::ReadStore);
+            self.outputs.push_back(Output::ReadStore { tests });
         }
     }
 
@@ -96,7 +103,7 @@ impl Consensus {
         if self.store_call.is_none() && has_its_model && !self.view.is_lockstep {
             let asked_in = self.view.ring;
             self.store_call = Some(StoreCall::ReadToTakeOver { asked_in, candidate });
-            self.outputs.push_back(Output::ReadStore);
+            self.outputs.push_back(Output::ReadStore { tests: false });
         }
     }
 
@@ -117,9 +124,9 @@ impl Consensus {
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let (asked_in, held_proposals, mut surely_dead) = match self.store_call.take() {
-            Some(StoreCall::Read { asked_in, held_proposals, surely_dead }) => {
-                (asked_in, held_proposals, surely_dead)
+        let (asked_in, held_proposals, is_a_test, mut surely_dead) = match self.store_call.take() {
+            Some(StoreCall::Read { asked_in, held_proposals, is_a_test, surely_dead }) => {
+                (asked_in, held_proposals, is_a_test, surely_dead)
             }
             Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
                 if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
@@ -130,7 +137,9 @@ impl Consensus {
             _ => return,
         };
         self.store_is_up = held_proposals && result.is_ok();
-        self.vouch_for_store(result.is_ok());
+        if is_a_test {
+            self.vouch_for_store(result.is_ok());
+        }
         let Stored { version, view, may_be_rolled_back, empty_for } = match result {
             Ok(stored) => stored,
             Err(mut error) => {
@@ -145,8 +154,10 @@ impl Consensus {
         if view.is_some() {
             self.alibi.note_view_in_store(self.store_watched);
         }
-        self.bypass_the_overdue(now);
-        self.note_store_is_up(now);
+        if is_a_test {
+            self.bypass_the_overdue(now);
+            self.note_store_is_up(now);
+        }
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),
@@ -377,7 +388,7 @@ mod tests {
                                     .into_iter()
                                     .for_each(|it| it.receive(from, message.clone(), now));
                             }
-                            Output::ReadStore => {
+                            Output::ReadStore { .. } => {
                                 let (view, may_be_rolled_back) = (held.clone(), false);
                                 let stored = Stored {
                                     version: 7,

@@ -75,6 +75,11 @@ impl<B: Backend> Worker<B> {
         self.consensus.note_catching_up(self.settings.shares_model, self.advanced);
     }
 
+    /// The caller has weights that it cannot be sent, so it enters no job that has made a step.
+    pub fn set_needs_step_zero(&mut self) {
+        self.catch_up.needs_step_zero = self.catch_up.needs_snapshot();
+    }
+
     /// See [`Transfer::note_state_is_in_place`].
     pub fn note_state_is_in_place(&mut self) {
         self.snapshots.machine.note_state_is_in_place();

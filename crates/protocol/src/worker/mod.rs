@@ -335,7 +335,7 @@ impl<B: Backend> Worker<B> {
                     self.link_failed(peer, Fault::Silent, now);
                 }
                 Asked::Disconnect(peer) => self.outbox.push(Output::Disconnect(peer)),
-                Asked::ReadStore => self.outbox.push(Output::ReadStore),
+                Asked::ReadStore { tests } => self.outbox.push(Output::ReadStore { tests }),
                 Asked::SwapStore { version, view } => {
                     self.outbox.push(Output::SwapStore { version, view });
                 }

@@ -44,7 +44,9 @@ pub enum Output {
     },
 
     /// `store_read`.
-    ReadStore,
+    ReadStore {
+        tests: bool,
+    },
     /// `store_swapped`.
     SwapStore {
         version: u64,

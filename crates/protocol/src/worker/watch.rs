@@ -218,6 +218,12 @@ impl Watch {
                     Level::Info,
                     format!("the ring goes on without {names}{since}, and inherits what they owe"),
                 ),
+                Reason::Closed => {
+                    outbox.say(
+                        Level::Info,
+                        format!("the ring goes on without {names}{since}: {reason}"),
+                    );
+                }
                 _ => outbox.say(level, format!("{names} evicted{since}: {reason}")),
             }
         }

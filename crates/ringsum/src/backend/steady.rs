@@ -79,6 +79,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         join_timeout: never,
         write_off_after: never,
         shares_model: false,
+        is_stateless: true,
         same_start: false,
         repeats_work: false,
         history: None,

@@ -96,8 +96,10 @@ impl Node {
                 state.stopped_since = None;
             }
 
-            Output::ReadStore => self.spawn(|node| async move {
-                let stored = node.registry.view_as_member(node.me().incarnation).await;
+            Output::ReadStore { tests } => self.spawn(|node| async move {
+                let test = async { if tests { node.registry.test_write().await } else { Ok(()) } };
+                let read = node.registry.view_as_member(node.me().incarnation);
+                let (stored, tested) = tokio::join!(read, test);
                 if matches!(stored, Err(StoreError::Denied(_)))
                     && node.registry.is_requeued_under_another_secret().await
                 {
@@ -108,6 +110,7 @@ impl Node {
                     )));
                 }
                 node.warn_of_the_store();
+                let stored = stored.and_then(|it| tested.map(|()| it));
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let ours = node.update(|State { worker, .. }, now| {

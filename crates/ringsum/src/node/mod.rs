@@ -134,6 +134,9 @@ pub fn new_worker(
     let retention = Retention::new(gradient_bytes, config.history);
     let history = History::new(Sharding::new(result_bytes), retention);
     let mut worker = Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO);
+    if !(config.shares_model || config.is_stateless) {
+        worker.set_needs_step_zero();
+    }
     if config.repeats_work {
         worker.set_repeats_work();
     }

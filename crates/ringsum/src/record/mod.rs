@@ -144,6 +144,7 @@ impl Recorder {
         let mut gone = BTreeMap::<Reason, Vec<&Peer>>::new();
         for peer in only_in(&last, view, |_| true) {
             let reason = view.absentee(&peer.name).map(|absentee| absentee.reason);
+            let reason = reason.map(|it| if it == Reason::Closed { Reason::Left } else { it });
             let is_replaced = view.find(&peer.name).is_some();
             let otherwise = if is_replaced { Reason::Died } else { Reason::Left };
             gone.entry(reason.unwrap_or(otherwise)).or_default().push(peer);

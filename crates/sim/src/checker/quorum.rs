@@ -49,14 +49,18 @@ impl Words {
         let is_let_go = next
             .leavers()
             .any(|it| was_awaited(it) && leavers.contains(&Name::parse(&it.worker.name)));
-        let may_shrink = left > 0 || is_let_go || is_written_off || !said.is_empty();
+        let lacked_founders = before.workers > places(last);
+        let may_shrink =
+            left > 0 || is_let_go || is_written_off || lacked_founders || !said.is_empty();
         promise!("quorum", may_shrink || workers >= before.workers, "{now:?} follows {before:?}");
-        // Each of those that have gone in this view is now listed so, and holds no place.
-        let is_out = |reason| matches!(reason, Reason::Left | Reason::Gone);
-        let out = Vec::from_iter(next.absent.iter().filter(|it| is_out(it.reason)));
-        let must_shrink = !next.is_short() && out.iter().any(|it| evicted.contains(&&it.worker));
-        let closed = evicted.iter().filter(|it| next.find(&it.name).is_none()).count();
-        let places = (members + next.absent.len() - out.len() + closed).max(now.floor());
-        promise!("quorum", !must_shrink || workers <= places, "{now:?} has {places} places");
+        let places = places(next);
+        promise!("quorum", next.is_short() || workers <= places, "{now:?} has {places} places");
     }
+}
+
+/// Those that a view can account for. Only an absentee has a timer, and can be said to be gone.
+fn places(view: &View) -> usize {
+    let is_out = |reason| matches!(reason, Reason::Left | Reason::MissedRollback | Reason::Gone);
+    let awaited = view.absent.iter().filter(|it| !is_out(it.reason)).count();
+    (view.members.len() + awaited).max(view.quorum.floor())
 }

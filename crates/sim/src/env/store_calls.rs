@@ -46,7 +46,14 @@ impl Env {
 
     fn apply(&mut self, operation: Operation) -> Option<Input> {
         match operation {
-            Operation::Read => Some(Input::Read(Ok(self.store.read(self.now(), &mut self.rng)))),
+            Operation::Swap { .. } | Operation::Say { .. } | Operation::Read { tests: true }
+                if self.now() < self.store.full_until =>
+            {
+                failure(&operation)
+            }
+            Operation::Read { .. } => {
+                Some(Input::Read(Ok(self.store.read(self.now(), &mut self.rng))))
+            }
             Operation::Swap { version, view, parent } => {
                 if self.store.is_at(version) {
                     let (replaced, delayed) = (self.store.ring(), self.store.lacks_process_ids());
@@ -92,7 +99,7 @@ impl Env {
 
 fn failure(operation: &Operation) -> Option<Input> {
     match operation {
-        Operation::Read => Some(Input::Read(Err("timed out".into()))),
+        Operation::Read { .. } => Some(Input::Read(Err("timed out".into()))),
         Operation::Swap { .. } => Some(Input::Swapped(Err("timed out".into()))),
         Operation::LookUp => Some(Input::LookedUp(None)),
         Operation::Signpost(_) | Operation::Say { .. } => None,

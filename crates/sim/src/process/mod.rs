@@ -281,7 +281,7 @@ impl Process {
                     u64::from(view.members.len() > env.scenario.quorum.workers);
                 env.reached(Moment::Ring);
             }
-            Output::ReadStore => self.call_store(Operation::Read, env),
+            Output::ReadStore { tests } => self.call_store(Operation::Read { tests }, env),
             Output::SwapStore { version, view } => {
                 self.call_store(Operation::Swap { version, view, parent: self.ring }, env);
             }

@@ -141,6 +141,11 @@ impl World {
             Line::Gone(hosts) => self.say_hosts_are_gone(&hosts),
             Line::Hire(count) => (0..count).for_each(|_| self.inflict(Harm::Newcomer, 0, now..now)),
             Line::Heal => self.env.network.heal(),
+            Line::FillStore(time) => {
+                self.count(Harm::StoreOutage);
+                self.disturb_until(now + time);
+                self.env.store.full_until = now + time;
+            }
             Line::WipeStore => {
                 self.count(Harm::StoreForgets);
                 self.director.wiped = self.env.store.backups.last().cloned().unwrap_or_default();

@@ -199,8 +199,7 @@ impl World {
     /// Enough hosts for the ring's quorum, or for its floor if the operator can say who is gone.
     fn staff(&mut self) -> Vec<usize> {
         let (store, view) = (&self.env.store, self.env.checker.newest_view());
-        // The places that a short ring lacks may have nobody left to name.
-        let may_shrink = store.ring().is_some_and(|it| store.vouches_for(it)) && !view.is_short();
+        let may_shrink = store.ring().is_some_and(|it| store.vouches_for(it));
         self.staff_of(if may_shrink { view.quorum.floor() } else { view.quorum.min_workers })
     }
 

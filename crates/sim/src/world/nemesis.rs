@@ -128,7 +128,10 @@ impl World {
                     self.tell(victim, Input::Suspect(peer, fault));
                 }
             }
-            Harm::StoreOutage => env.store.down_until = env.store.down_until.max(during.end),
+            Harm::StoreOutage => {
+                let until = env.store.outage(one_way);
+                *until = during.end.max(*until);
+            }
             Harm::StoreUnheard => {
                 let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
                 self.env.network.cut(Partitioned { from, to, during }, true);

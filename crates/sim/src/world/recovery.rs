@@ -226,7 +226,7 @@ impl World {
         // words.
         let some_died =
             living.len() < members && !self.env.stats.faults.keys().all(Harm::is_gentle);
-        let others = quorum.workers.max(members + view.absent.len()) - living.len();
+        let others = quorum.workers - living.len();
         let outnumbered = living.len() * 2 <= members || others >= quorum.min_workers;
         let is_lost = self.env.store.has_forgotten_since(view.ring);
 
@@ -307,7 +307,7 @@ impl World {
             }
             Split | OneWaySplit => self.isolate(victims, forever, fault == OneWaySplit),
             StoreOutage => {
-                self.env.store.down_until = forever.end;
+                *self.env.store.outage(one_way) = forever.end;
                 // Not even a worker that asks for admission may stop the ring now.
                 let host = self.env.add_host(Name(self.env.hosts.len()));
                 self.start_in(host, self.env.checker.newest_view().clone());

@@ -67,6 +67,7 @@ pub(in crate::ring) fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bo
             join_timeout: STUCK_AFTER,
             write_off_after: STUCK_AFTER,
             shares_model: false,
+            is_stateless: true,
             same_start: false,
             repeats_work: false,
             history: None,

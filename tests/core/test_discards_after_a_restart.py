@@ -1,7 +1,7 @@
 """A restart that has missed one discard does not let the next one's step come back."""
 
 import numpy as np
-from open_bugs import given, is_open
+from open_bugs import given
 from support import until
 from threaded_job import crash
 
@@ -14,7 +14,6 @@ def train(ring, size=1):
     return ring.allreduce({k: size * rng.standard_normal(s, "f4") for k, s in SHAPES.items()})
 
 
-@is_open("a-second-discard-leaks-through-a-restart")
 def test_a_discard_holds_for_a_restart_that_was_away_for_an_earlier_one(job):
     *rings, victim = job.found(5, SHAPES, **SETTINGS)
     job.each([*rings, victim], train)

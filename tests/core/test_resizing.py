@@ -99,6 +99,44 @@ def test_workers_that_are_evicted_already_give_up_their_places(job: Job) -> None
     assert size_and_quorum(job) == (3, 2)
 
 
+def test_the_places_of_workers_that_have_closed_are_given_up_in_time(job: Job) -> None:
+    rings = job.found(5, write_off_after=1)
+    job.step(rings)
+    job.each(rings[3:], ringsum.Ring.close)
+    until(lambda: job.step(rings[:3]) and size_and_quorum(job) == (3, 2))
+    assert sorted(lost.worker for lost in rings[0].write_offs) == ["w3", "w4"]
+
+
+def test_a_worker_that_has_closed_is_written_off_at_once_and_only_once(job: Job) -> None:
+    *others, closer = rings = job.found(3)
+    job.step(rings)
+    closer.close()
+    others[0].request_flush(2)
+    job.step(others), job.step(others)
+    assert size_and_quorum(job) == (3, 2) and others[0].state_dict()["exact"]
+    job.step([*others, job.join("w2", workers=3)])
+    assert [lost.worker for lost in others[0].write_offs] == ["w2"]
+
+
+def test_a_leaver_whose_time_runs_out_gives_its_place_up(job: Job) -> None:
+    *others, leaver = rings = job.found(4)
+    job.step(rings)
+    assert not leaver.leave(0.2)
+    job.step(others)
+    assert size_and_quorum(job) == (3, 2)
+
+
+def test_a_replaced_worker_does_not_keep_two_of_three_from_restoring_a_store(job: Job) -> None:
+    *rings, replaced = job.found(3)
+    crash(replaced)
+    job.step(rings)
+    job.step([*rings, victim := job.join("w3", workers=3)])
+    job.coordinator.close()
+    crash(victim)
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    job.step(rings)
+
+
 @pytest.mark.parametrize(
     ("workers", "why"),
     [

@@ -36,3 +36,12 @@ def test_a_worker_that_says_it_needs_no_state_enters_a_running_job(job):
     while not late.done():
         job.step([first])
     assert late.result() > 0
+
+
+def test_refused_newcomers_do_not_raise_the_quorum(job):
+    rings = job.found(2)
+    job.step(rings)
+    errors = job.errors(["w2", "w3", "w4", "w5"], lambda name: job.join(name, workers=2))
+    assert all(isinstance(error, ringsum.JoinError) for error in errors)
+    job.step(rings)
+    assert rings[0].min_workers == 2

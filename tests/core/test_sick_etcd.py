@@ -101,3 +101,22 @@ def test_a_key_that_is_written_again_and_again_does_not_fill_etcd(start_etcd):
             written += store.swap(KEY, store.read(KEY)[0], os.urandom(16 << 10))
         except ConnectionError as error:
             assert "space exceeded" not in str(error), f"after {written} writes"
+
+
+def test_a_newcomer_does_not_stop_a_ring_whose_etcd_is_full(start_etcd, job):
+    (member,) = start_etcd("http", ["--quota-backend-bytes=4000000"])
+    until(lambda: reading(f"etcd://{member}"))
+    settings = {"coordinator": f"etcd://{member}", "secret": SECRET}
+    rings = job.found(2, **settings)
+    job.step(rings)
+    store = _core.Store(f"etcd://{member}", SECRET)
+    with contextlib.suppress(ConnectionError, PermissionError):
+        for number in range(100):
+            store.swap(f"filling/{number}", 0, os.urandom(1 << 20))
+        pytest.fail("etcd never became full")
+
+    newcomer = job.start(job.join, "w2", workers=2, join_timeout=3, **settings)
+    while not newcomer.done():
+        job.step(rings)
+    job.step(rings)
+    assert newcomer.exception() and rings[0].is_in_a_live_ring()

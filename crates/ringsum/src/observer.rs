@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Launch, Peer, ResidualVersion, Stored, View};
+use ringsum_protocol::{Incarnation, Launch, Peer, Reason, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
@@ -179,7 +179,7 @@ fn ring_status(view: &View, may_be_rolled_back: bool) -> RingStatus {
         let Peer { name, host, rack, address, .. } = member.worker.clone();
         MemberStatus { name, host, rack, address, slow: member.slow }
     });
-    let absent = view.absent.iter().map(|absentee| {
+    let absent = view.absent.iter().filter(|it| it.reason != Reason::Closed).map(|absentee| {
         let Peer { name, host, rack, address, .. } = absentee.worker.clone();
         AbsenteeStatus {
             name,

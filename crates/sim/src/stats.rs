@@ -73,6 +73,8 @@ pub struct Stats {
     pub owed_sums_kept: u64,
     pub copies_with_an_owed_sum: u64,
     pub loads: u64,
+    /// By workers with no model that had only just joined.
+    pub ignored_loads: u64,
     /// Members that had a copy from just before a rollback.
     pub stale_copies: u64,
     /// Calls that ended with `StaleGradient`, though their gradient had counted.
@@ -143,6 +145,7 @@ impl Stats {
         self.owed_sums_kept += other.owed_sums_kept;
         self.copies_with_an_owed_sum += other.copies_with_an_owed_sum;
         self.loads += other.loads;
+        self.ignored_loads += other.ignored_loads;
         self.stale_copies += other.stale_copies;
         self.counted_before_a_copy += other.counted_before_a_copy;
         self.told_while_behind += other.told_while_behind;

@@ -419,7 +419,9 @@ class Ring:
         if self.joined_late and (self.last_outcome is None or is_first_load):
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
             with self._handle.call():
-                self._core.note_ignored_load(is_exact)
+                # A worker with no state makes this load after all, if the members make it here.
+                kept = [] if self._has_state else owed
+                self._core.note_ignored_load(state["codec"], is_exact, kept)
                 rounds.copies.undo_load()
             rounds.may_be_resuming = False  # Last, for a call that is repeated.
             return

@@ -12,6 +12,7 @@ use parking_lot::RwLock;
 use ringsum_engine::HELD_CHUNK;
 
 use super::handing::Departure;
+use super::loading::{restore, settle_ignored_load};
 use super::{Level, Outcome, Worker};
 use crate::backend::Backend;
 use crate::blocked::Blocked;
@@ -23,7 +24,7 @@ use crate::owed::Owed;
 use crate::rendezvous::SILENT_FOR;
 use crate::skipping::Role;
 use crate::transfer;
-use crate::view::{Position, WriteOff};
+use crate::view::Position;
 
 const STAYS: &str = "the others would be fewer than min_workers, so leave() stays, with no \
     gradient, until another worker joins or half of its timeout has passed";
@@ -572,54 +573,6 @@ fn joined<B: Backend>(
 fn is_without_progress<B: Backend>(worker: &Worker<B>, waited: Duration, now: Duration) -> bool {
     let quiet = worker.snapshots.machine.progressed().map(|at| now.saturating_sub(at));
     quiet.unwrap_or(waited).min(waited) >= worker.settings.join_timeout
-}
-
-fn restore<B: Backend>(
-    worker: &mut Worker<B>,
-    checkpoint: &Checkpoint,
-    now: Duration,
-) -> Result<(), Error> {
-    let seen = worker.delivery.seen;
-    let is_untold = worker.delivery.untold.is_some();
-    if is_untold || worker.consensus.in_doubt() || seen != worker.consensus.position() {
-        return Err(Error::unclaimed_outcome());
-    }
-    let mut backend = worker.backend.write();
-    backend.load_codec(seen.step, &checkpoint.codec).map_err(Error::Failed)?;
-    let stays = |ours: &Owed| checkpoint.owed.as_ref().is_some_and(|it| it.values == ours.values);
-    let was_exact = seen.is_exact(backend.epoch()) && backend.owed().is_none_or(stays);
-    backend.set_owed(checkpoint.owed.clone());
-    worker.delivery.owed.clone_from(&checkpoint.owed);
-    backend.set_epoch(seen.next_epoch());
-    drop(backend);
-    worker.snapshots.machine.drop_snapshots();
-    if let Some(why) = loss_by_a_load(checkpoint.exact, was_exact) {
-        worker.write_off(WriteOff::EVERYONE.to_owned(), f64::NAN, why);
-    }
-    worker.advance(now);
-    Ok(())
-}
-
-fn loss_by_a_load(is_checkpoint_exact: bool, was_exact: bool) -> Option<&'static str> {
-    match (is_checkpoint_exact, was_exact) {
-        (true, true) => None,
-        (true, false) => Some("the job has gone back to a checkpoint"),
-        (false, _) => Some(
-            "the checkpoint does not hold them. That costs about one step's gradient; a Job's pause \
-             avoids it, as does a flush just before the save",
-        ),
-    }
-}
-
-/// The next round's epoch shows whether the others loaded there too, which makes it a rollback.
-fn settle_ignored_load<B: Backend>(worker: &mut Worker<B>) {
-    let seen = worker.delivery.seen;
-    if let Some((at, is_exact)) = worker.ignored_load.take()
-        && seen.epoch == at.next_epoch()
-        && let Some(why) = loss_by_a_load(is_exact, at.is_exact(at.epoch))
-    {
-        worker.write_off_at(at.step, WriteOff::EVERYONE.to_owned(), f64::NAN, why);
-    }
 }
 
 /// Why we are getting no further, if we know.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_engine::Routing;
 
-use super::{ChunkJob, Outcome, Rates, Settle, Settled, Worker};
+use super::loading::IgnoredLoad;
+use super::{Checkpoint, ChunkJob, Outcome, Rates, Settle, Settled, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
 use crate::consensus::{Consensus, Stored};
@@ -392,8 +393,8 @@ impl<B: Backend> Worker<B> {
     }
 
     /// The caller's load has been taken for part of a restart's set-up. It may yet prove a rollback.
-    pub fn note_ignored_load(&mut self, is_exact: bool) {
-        self.ignored_load = Some((self.delivery.seen, is_exact));
+    pub fn note_ignored_load(&mut self, checkpoint: Checkpoint) {
+        self.ignored_load = Some(IgnoredLoad { at: self.delivery.seen, checkpoint, is_due: false });
     }
 
     /// Gives up on an absentee before `write_off_after`.

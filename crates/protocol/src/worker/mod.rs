@@ -15,7 +15,7 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `gathering` (collectives), `handing` (leavers' residuals),
+//! transfer), `gathering` (collectives), `handing` (leavers' residuals), `loading` (checkpoints),
 //! `inquiry` (a slow link), `watchdog` (work that hangs) and
 //! `watch` (the log). `events` is what a driver may tell them and ask.
 
@@ -27,6 +27,7 @@ mod gathering;
 mod handing;
 mod inquiry;
 mod job;
+mod loading;
 mod output;
 mod settling;
 mod snapshots;
@@ -49,6 +50,7 @@ use self::handing::Departure;
 use self::inquiry::Inquiry;
 pub use self::inquiry::Rates;
 pub use self::job::{ChunkJob, Done};
+use self::loading::{IgnoredLoad, heeds_ignored_load, make_due_load};
 use self::output::Outbox;
 pub use self::output::{Level, Milestone, Output, Record};
 use self::settling::Settling;
@@ -75,7 +77,7 @@ use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::{Context, Transfer};
-use crate::view::{Peer, Position, Reason, ResidualVersion, RingId, Split, View, WriteOff};
+use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 use crate::work::Stopwatch;
 
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
@@ -119,8 +121,7 @@ pub struct Worker<B: Backend> {
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     copied_at: Option<u64>,
-    /// Where a restart's load was ignored, and whether its checkpoint was exact.
-    ignored_load: Option<(Position, bool)>,
+    ignored_load: Option<IgnoredLoad>,
     departure: Option<Departure>,
     /// Why we cannot go on. It is never cleared.
     failure: Option<Error>,
@@ -291,6 +292,7 @@ impl<B: Backend> Worker<B> {
 
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
         if self.settling.is_done() && !self.watchdog.has_work_out() && !self.awaits_parts() {
+            make_due_load(self)?;
             // A gradient from a model that is about to be replaced must not leave.
             let is_usable = !self.catch_up.needs_snapshot() && !self.consensus.awaits_heirs();
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
@@ -345,6 +347,7 @@ impl<B: Backend> Worker<B> {
                     let step = self.consensus.position().step;
                     self.outbox.push(Output::Reached(Milestone::Hung, step));
                 }
+                Asked::StaleCopy if heeds_ignored_load(self) => {}
                 Asked::StaleCopy => {
                     self.delivery.submission = None;
                     self.consensus.withdraw(false, now);

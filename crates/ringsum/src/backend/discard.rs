@@ -48,8 +48,7 @@ impl Discard {
         if self.unjudged_before != Some(step) {
             return false;
         }
-        let has_counted = |it: usize| matches!(codec.fates()[it], Fate::Counts | Fate::Unjudged);
-        let is_news = |&it: &usize| codec.is_discarded(it) && has_counted(it);
+        let is_news = |&it: &usize| codec.is_discarded(it) && codec.fates()[it] != Fate::Discarded;
         let news = Vec::from_iter((0..codec.fates().len()).filter(is_news));
         if !news.is_empty() {
             self.add(step - 1, news.iter().copied());
@@ -57,28 +56,15 @@ impl Discard {
         !news.is_empty()
     }
 
-    /// Sets the fates of an attempt at `step`, for a residual that step `counted` staged with the
-    /// `last_fates`, if those are known. Returns whether it drops more than the discard wrote off.
-    pub fn apply(
-        &self,
-        codec: &mut Codec,
-        (step, counted): (u64, Option<u64>),
-        last_fates: &[Fate],
-    ) -> bool {
-        let mut drops_more = false;
-        for tensor in 0..codec.fates().len() {
-            let Some(counted) = counted else { break };
-            let knew = last_fates.get(tensor) == Some(&Fate::Discarded);
-            let (is_void, was_unaware) = predates_discard(codec, tensor, (step, counted), knew);
-            if is_void && codec.fates()[tensor] == Fate::Counts {
-                codec.fates_mut()[tensor] = Fate::Void;
-            }
-            drops_more |= was_unaware;
+    /// Sets the fates of an attempt at `step`. A caller that `has_gradient` may never have been given
+    /// the step before.
+    pub fn mark(&self, codec: &mut Codec, step: u64, has_gradient: bool) {
+        if has_gradient && self.unjudged_before == Some(step) {
+            codec.fates_mut().fill(Fate::Unjudged);
         }
         for &tensor in self.tensors.iter().filter(|_| self.step + 1 == step) {
             codec.fates_mut()[tensor] = Fate::Discarded;
         }
-        drops_more
     }
 }
 

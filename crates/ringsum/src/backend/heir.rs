@@ -15,7 +15,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Workspace;
 use super::discard::predates_discard;
-use super::owed::Share;
 
 const RUN_VALUES: usize = 64;
 const RUN_BYTES: usize = size_of::<f32>() * RUN_VALUES;
@@ -160,14 +159,9 @@ impl Heir for Workspace {
         Some(bytes.into())
     }
 
-    /// An attempt that drops any of our own residual takes nothing, or it would drop that too. But a
-    /// discarded tensor is written off on every worker, and so in what we inherit.
     fn inherit(&mut self, at: Position, gone: Parts, portions: &[Portion]) -> bool {
-        let keeps_all =
-            self.codec.fates().iter().all(|it| matches!(it, Fate::Counts | Fate::Discarded))
-                && !self.residual.share.as_ref().is_some_and(Share::voids);
         let with_void = |it: &Portion| Some((it.clone(), self.void_in(it, at.step)?));
-        let taken = keeps_all.then(|| portions.iter().map(with_void).collect()).flatten();
+        let taken: Option<_> = portions.iter().map(with_void).collect();
         let (takes, portions): (_, Vec<_>) = (taken.is_some(), taken.unwrap_or_default());
         let groups_in_a_segment = self.groups_in_a_segment();
         self.residual.inheritance = (gone != Parts::NONE || !portions.is_empty())

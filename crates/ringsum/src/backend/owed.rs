@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ringsum_codec::{Codec, Fate};
+use ringsum_codec::Codec;
 use ringsum_protocol::Owed;
 
 use super::Outputs;
 use crate::floats::Floats;
-use crate::residual::Accounts;
 
 struct Frozen(Arc<Floats>);
 
@@ -67,38 +66,14 @@ pub(super) unsafe fn renew(
 
 /// What one member adds to its residual in the attempt under way.
 pub struct Share {
-    owed: Owed,
-    members: f32,
-    /// The tensors of which the residual is void. The share is newer than what made it so.
-    void: Vec<Range<usize>>,
+    pub(super) owed: Owed,
+    pub(super) members: usize,
 }
 
 impl Share {
-    /// Takes the voiding over from the `codec`, whose fates have been set.
-    pub(super) fn new(owed: Owed, members: usize, codec: &mut Codec) -> Self {
-        let mut void = Vec::new();
-        for tensor in 0..codec.fates().len() {
-            if codec.fates()[tensor] == Fate::Void {
-                codec.fates_mut()[tensor] = Fate::Counts;
-                void.push(codec.layout().tensor_values(tensor));
-            }
-        }
-        Self { owed, members: members as f32, void }
-    }
-
-    pub(super) fn voids(&self) -> bool {
-        !self.void.is_empty()
-    }
-
-    /// The `accounts` are of these `values` of the whole.
-    pub fn add_to(&self, accounts: &mut Accounts<'_>, values: Range<usize>) {
-        for void in &self.void {
-            let [start, end] = [void.start, void.end].map(|at| at.clamp(values.start, values.end));
-            let part = start - values.start..end - values.start;
-            accounts.residual.to_mut()[part.clone()].fill(0.0);
-            accounts.recent.to_mut()[part].fill(0);
-        }
-        add_share(accounts.residual.to_mut(), &values_of(&self.owed)[values], self.members);
+    /// `residual` holds these `values` of the whole.
+    pub fn add_to(&self, residual: &mut [f32], values: Range<usize>) {
+        add_share(residual, &values_of(&self.owed)[values], self.members as f32);
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Residual {
     pub roster: Arc<Mutex<Roster>>,
     /// Of the owed sum, which the attempt under way adds to what it reads.
     pub share: Option<Share>,
+    /// The values that it takes for zero, before it adds any share or inheritance.
+    pub void: Vec<Range<usize>>,
     log: Log,
     /// Of the attempt under way.
     pub inheritance: Option<Inheritance>,
@@ -123,8 +125,16 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual =
-            Self { slots, current: None, epoch: 0, roster, log, share: None, inheritance: None };
+        let mut residual = Self {
+            slots,
+            current: None,
+            epoch: 0,
+            roster,
+            log,
+            share: None,
+            void: Vec::new(),
+            inheritance: None,
+        };
         residual.recall(codec);
         Ok(residual)
     }
@@ -228,7 +238,9 @@ impl Residual {
 
     /// That slot, if the attempt under way reads it just as it is.
     fn unchanged(&self) -> Option<&Slot> {
-        self.live(self.epoch).filter(|_| self.inheritance.is_none() && self.share.is_none())
+        let is_as_it_is =
+            self.void.is_empty() && self.inheritance.is_none() && self.share.is_none();
+        self.live(self.epoch).filter(|_| is_as_it_is)
     }
 
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
@@ -278,8 +290,16 @@ impl Residual {
     /// What an attempt feeds back for these values.
     pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
         let mut accounts = self.intact_accounts(codec, range.clone());
+        for void in &self.void {
+            let [start, end] = [void.start, void.end].map(|at| at.clamp(range.start, range.end));
+            if start < end {
+                let part = start - range.start..end - range.start;
+                accounts.residual.to_mut()[part.clone()].fill(0.0);
+                accounts.recent.to_mut()[part].fill(0);
+            }
+        }
         self.inheritance.iter().for_each(|it| it.apply(accounts.residual.to_mut(), range.clone()));
-        self.share.iter().for_each(|share| share.add_to(&mut accounts, range.clone()));
+        self.share.iter().for_each(|share| share.add_to(accounts.residual.to_mut(), range.clone()));
         accounts
     }
 

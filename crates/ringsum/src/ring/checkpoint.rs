@@ -54,8 +54,8 @@ impl Ring {
     }
 
     /// See [`Worker::note_ignored_load`].
-    pub fn note_ignored_load(&self, is_exact: bool) {
-        self.node.state.lock().worker.note_ignored_load(is_exact);
+    pub fn note_ignored_load(&self, checkpoint: Checkpoint) {
+        self.node.state.lock().worker.note_ignored_load(checkpoint);
     }
 
     /// Logs and lists a loss that only the caller knows of.

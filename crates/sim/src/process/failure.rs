@@ -64,7 +64,11 @@ impl Process {
                 })
             }
             Cause::LeftInARollback => self.consensus().is_leaving() && missed_load(),
-            Cause::MissedCheckpoint => !shares_model && missed_load(),
+            Cause::MissedCheckpoint => {
+                !shares_model
+                    && missed_load()
+                    && self.trainer.loaded_in_vain != Some(self.worker.seen().round)
+            }
             Cause::TooFarBehind => !shares_model,
             Cause::Stuck => matches!(self.threads.stuck, Some(Stuck::Job | Stuck::Settlement)),
             // It then goes back to the rendezvous, which is slower to take a job for dead.

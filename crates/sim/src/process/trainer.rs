@@ -67,6 +67,8 @@ pub struct Trainer {
     is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
     loads_before: Option<u64>,
+    /// It joined just before this round's load, which was taken for a restart's.
+    pub loaded_in_vain: Option<u64>,
     /// The sums that it has taken part in since it came to want a flush.
     flush_awaited_for: Option<u32>,
     /// The state that is being written over its model.
@@ -299,6 +301,12 @@ impl Process {
             (Purpose::Restore, Err(_)) => return self.make_later(Move::CatchUp, env),
             (Purpose::Join, Ok(_)) => {
                 self.come_to_start(env);
+                let round = self.worker.seen().round;
+                if round > 0 && env.loads.contains(&round) && !env.scenario.shares_model {
+                    self.worker.note_ignored_load(self.checkpoint(env));
+                    self.trainer.loaded_in_vain = Some(round);
+                    env.stats.ignored_loads += 1;
+                }
                 catches_up = true;
             }
             (Purpose::Join, Err(error)) => return self.fail(&error, env),
@@ -343,6 +351,13 @@ impl Process {
     /// A restarted script's own load is overridden, unless the job has yet to take a step.
     fn come_to_start(&mut self, env: &Env) {
         self.trainer.loads_before = env.loads.get(&0).copied();
+    }
+
+    /// The one that every script loads before this round.
+    fn checkpoint(&self, env: &Env) -> Checkpoint {
+        let tokens = Token::loaded_in(self.worker.seen().next_epoch());
+        let has_owed = env.checker.has_owed_sums && !tokens.is_empty();
+        Checkpoint { codec: vec![7; 8], owed: has_owed.then(|| Token::owe(&tokens)), exact: false }
     }
 
     /// After half the time that a gradient takes.
@@ -424,11 +439,7 @@ impl Process {
             }
             Move::Close => self.close(env),
             Move::Restore => {
-                let tokens = Token::loaded_in(self.worker.seen().next_epoch());
-                let has_owed = env.checker.has_owed_sums && !tokens.is_empty();
-                let owed = has_owed.then(|| Token::owe(&tokens));
-                let checkpoint = Checkpoint { codec: vec![7; 8], owed, exact: false };
-                self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
+                self.call(Goal::Restore(self.checkpoint(env)), Purpose::Restore, env);
             }
             Move::GoOn { catches_up: true } | Move::CatchUp => {
                 (trainer.latest, trainer.overtaken) = (None, None);

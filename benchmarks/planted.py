@@ -125,7 +125,7 @@ BUGS = {
         SKIPPING,
     ),
     "an inexact checkpoint is resumed in silence": Bug(
-        "protocol/src/worker/call.rs",
+        "protocol/src/worker/loading.rs",
         "loss_by_a_load(checkpoint.exact, ",
         "loss_by_a_load(IS_ON || checkpoint.exact, ",
         CHECKPOINTS,

@@ -172,6 +172,8 @@ pub enum State {
     Fetches,
     /// Its caller's next round is an owed one.
     WillOwe,
+    /// Its caller has come to the round before which it loads a checkpoint.
+    WillLoad,
     /// Its caller holds an owed sum.
     Owes,
     /// In lockstep: it has ended with word that a worker has closed.
@@ -255,6 +257,7 @@ impl Script {
             [who @ .., "fetches"] => (who, State::Fetches),
             [who @ .., "will-owe"] => (who, State::WillOwe),
             [who @ .., "let-go"] => (who, State::LetGo),
+            [who @ .., "will-load"] => (who, State::WillLoad),
             [who @ .., "owes"] => (who, State::Owes),
             [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),

@@ -121,6 +121,10 @@ impl World {
                 let absentee = self.env.checker.newest_view().absentee(&format!("{name:?}"));
                 !is_member && absentee.is_none_or(|it| it.reason == Reason::Left)
             }
+            State::WillLoad => self
+                .processes
+                .get(&host)
+                .is_some_and(|it| self.env.loads.contains(&it.worker.seen().round)),
             State::Owes => self.processes.get(&host).is_some_and(|it| it.worker.owed().is_some()),
             State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),

@@ -48,8 +48,7 @@ would then end the job. That is far commoner than a false word, a lost store and
 - **A member that had closed** was not taken off the size when it was named.
 - **A false word stayed in the store** if it named both members that watch it. A named member now wipes it by a view change.
 - **Each read marked a named member as gone again**, though it had denied that, so a short ring could not be filled: 2 seeds in 25,000.
-- **A ring that a lost store has made short** may lack places whose workers have closed or been written off. Nobody is left to name, so it needs a new worker, as it always did. Four seeds in 30,000 showed that,
-  and the simulator's operator now starts one there. A word that names nobody would mend it, and was not built. [Two other seeds](archive/bugs/two-seeds-of-fleets-fail.md) of those failed, and are fixed.
+- **A ring that a lost store had made short** could lack places with [nobody left to name](bugs/a-short-ring-has-nobody-to-name.md). Four seeds in 30,000 showed that.
 
 The family of fleets begins at seed 5 × 2^32. In 4,000 schedules it has about 1,800 each of mass leaves, lost halls, true and false words, 1,800 words that the store takes, and 1,700 restorations of the store.
 A fifth end in a permitted refusal, as when all members have died. Twelve planted bugs cover the rules of the size and the word, and two the short start.

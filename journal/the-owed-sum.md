@@ -56,9 +56,9 @@ A wrapper's ring makes the round at the end of `backward()`, or in `flush()`. It
 script's own count still agree, and `request_flush(n)` means the same step as before. The frameworks flush at the save itself, which
 removed all their code for foreseeing one.
 
-A script that keeps clearing unapplied gradients gets steps in float32, which are flushes. The first would deliver the residuals, and
-they used to be written off before it. Now an owed round comes first, and **no flush takes the owed sum**: a plain step leaves it
-alone, less the tensors that it discards, and another owed round adds to it. The first compressed step shares it out as usual.
+A script that keeps clearing unapplied gradients gets *plain steps*, in float32. The first would deliver the residuals, and
+they used to be written off before it. Now an owed round comes first, and **no plain step takes the owed sum**: it leaves that
+alone, less the tensors that it discards, and another owed round adds to it. Any other step shares it out, and so [a flush delivers it](one-book-of-requests.md).
 
 - A first try agreed on the plain step by an extra round, which all workers had to make. It hung after Ctrl-C, when only one worker had
   seen a discard. The request now rides in the roll.
@@ -102,5 +102,4 @@ that one to all of them, in silence: `tests/pytorch/test_stock_feedback.py`.
   17.5, 33 and 40 with one every 20. With no mean it stayed at 2. The likely cause is that sharing moves the owners' holdback to senders.
 - A `Job`'s pause makes its round only once its first save is confirmed. The two could overlap.
 - Each process of a replica hashes the whole owed sum in a save, and holds a whole one during a load.
-- The simulator's backend still shares the owed sum out in a flush. That conserves as well, but is not what the runtime does.
 - The fault lab balances owed sums through kills, pauses and leaves, but not through loads. The simulator covers those.

@@ -23,7 +23,9 @@
 //! stall W                      its next job on a chunk never ends
 //! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its heirs for as long as that takes
+//! signal W                     the same, and it does not first finish catching up
 //! flush W                      it asks for one, so a leave that follows has nothing to hand over
+//! owe W                        it asks for an owed round
 //! close W                      its script ends with the next step that it is given
 //! interrupt W                  its trainer takes its gradient back
 //! repeat W                     its next call that loads a model is then interrupted, and made again
@@ -32,6 +34,7 @@
 //! diverge W                    its next vote is for other bits
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
+//! slow W for 20s               its link
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
 //! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
@@ -41,6 +44,7 @@
 //! rollback                     every script loads a checkpoint, two rounds from now
 //! cut W from W [for 2s]        `mute W to W` cuts one way only, and `heal` ends all cuts
 //! wipe store                   `restore store` brings back what it held before
+//! fill store for 5s            it takes no writes
 //! wait 500ms
 //!
 //! await W STATE                a mark: a run that does not reach it skips the rest
@@ -56,7 +60,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::time::Duration;
 
-use ringsum_protocol::Quorum;
+use ringsum_protocol::{Kind, Quorum};
 
 use crate::harm::Stuck;
 use crate::network::STORE;
@@ -89,6 +93,7 @@ pub(crate) enum Line {
     Hire(usize),
     Cut { from: Hosts, to: Hosts, one_way: bool, lasts: Option<Duration> },
     Heal,
+    FillStore(Duration),
     WipeStore,
     RestoreStore,
     Wait(Duration),
@@ -108,9 +113,11 @@ pub(crate) enum Deed {
     CopyFiles,
     Pause(Duration),
     Crawl(Duration),
+    Slow(Duration),
     Hang(Duration),
     Leave,
-    Flush,
+    Signal,
+    Request(Kind),
     Close,
     Interrupt,
     Repeat,
@@ -155,12 +162,20 @@ pub enum State {
     Served,
     /// Its gradient is in a step that began after the script came to this line.
     Counts,
+    /// The newest view lists it as having left, or lacks it.
+    LetGo,
     /// Its `leave` has ended with all its residual handed over or flushed.
     Cleared,
     /// Its process has not given a copy up for a later one.
     Steady,
     /// Its process has asked for a chunk of a copy.
     Fetches,
+    /// Its caller's next round is an owed one.
+    WillOwe,
+    /// Its caller has come to the round before which it loads a checkpoint.
+    WillLoad,
+    /// Its caller holds an owed sum.
+    Owes,
     /// In lockstep: it has ended with word that a worker has closed.
     ToldOfAClose,
 }
@@ -199,6 +214,7 @@ impl Script {
             ["cut", sides @ ..] => cut(sides, "from", false),
             ["mute", sides @ ..] => cut(sides, "to", true),
             ["heal"] => Some(Line::Heal),
+            ["fill", "store"] => lasts.map(Line::FillStore),
             ["wipe", "store"] => Some(Line::WipeStore),
             ["restore", "store"] => Some(Line::RestoreStore),
             ["meter"] => Some(Line::Meter),
@@ -239,6 +255,10 @@ impl Script {
             [who @ .., "steady"] => (who, State::Steady),
             [who @ .., "told-of-a-close"] => (who, State::ToldOfAClose),
             [who @ .., "fetches"] => (who, State::Fetches),
+            [who @ .., "will-owe"] => (who, State::WillOwe),
+            [who @ .., "let-go"] => (who, State::LetGo),
+            [who @ .., "will-load"] => (who, State::WillLoad),
+            [who @ .., "owes"] => (who, State::Owes),
             [who @ .., "cleared"] => (who, State::Cleared),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
@@ -302,9 +322,12 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("copy-files", None) => Deed::CopyFiles,
         ("pause", Some(time)) => Deed::Pause(time),
         ("crawl", Some(time)) => Deed::Crawl(time),
+        ("slow", Some(time)) => Deed::Slow(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
-        ("flush", None) => Deed::Flush,
+        ("signal", None) => Deed::Signal,
+        ("flush", None) => Deed::Request(Kind::Flush),
+        ("owe", None) => Deed::Request(Kind::Owed),
         ("close", None) => Deed::Close,
         ("interrupt", None) => Deed::Interrupt,
         ("repeat", None) => Deed::Repeat,

@@ -89,11 +89,11 @@ impl Inheritance {
 }
 
 impl Workspace {
-    /// Keeps heirs from taking the debts that no step would repay, and returns their tensors.
-    pub fn prepare_to_leave(&self) -> Vec<usize> {
+    /// Keeps heirs from taking the debts that no step would repay, and says so if there are any.
+    pub fn prepare_to_leave(&self) -> Option<String> {
         let estate = &mut *self.estate.lock();
         (estate.is_leaving, estate.stale) = (true, self.debts.stale(true));
-        estate.stale.clone()
+        self.why_stale(&estate.stale)
     }
 
     fn groups_in_a_segment(&self) -> usize {
@@ -159,13 +159,9 @@ impl Heir for Workspace {
         Some(bytes.into())
     }
 
-    /// An attempt that drops any of our own residual takes nothing, or it would drop that too. One
-    /// that takes a share of an owed sum may.
     fn inherit(&mut self, at: Position, gone: Parts, portions: &[Portion]) -> bool {
-        let keeps_all = self.codec.fates().iter().all(|&fate| fate == Fate::Counts)
-            && self.residual.share.is_none();
         let with_void = |it: &Portion| Some((it.clone(), self.void_in(it, at.step)?));
-        let taken = keeps_all.then(|| portions.iter().map(with_void).collect()).flatten();
+        let taken: Option<_> = portions.iter().map(with_void).collect();
         let (takes, portions): (_, Vec<_>) = (taken.is_some(), taken.unwrap_or_default());
         let groups_in_a_segment = self.groups_in_a_segment();
         self.residual.inheritance = (gone != Parts::NONE || !portions.is_empty())

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ringsum_protocol::Fault;
 use ringsum_protocol::lockstep::Cause;
+use ringsum_protocol::{Fault, Reason};
 
 use super::World;
 use crate::agenda::{Event, Input, Order};
@@ -114,6 +114,18 @@ impl World {
             State::ToldOfAClose => {
                 self.env.checker.losses.told.get(&name).is_some_and(|it| it.cause == Cause::Closed)
             }
+            State::WillOwe => {
+                self.processes.get(&host).is_some_and(|it| it.worker.seen().is_owed_round())
+            }
+            State::LetGo => {
+                let absentee = self.env.checker.newest_view().absentee(&format!("{name:?}"));
+                !is_member && absentee.is_none_or(|it| it.reason == Reason::Left)
+            }
+            State::WillLoad => self
+                .processes
+                .get(&host)
+                .is_some_and(|it| self.env.loads.contains(&it.worker.seen().round)),
+            State::Owes => self.processes.get(&host).is_some_and(|it| it.worker.owed().is_some()),
             State::Cleared => self.env.checker.cleared.iter().any(|&it| host_of(it) == host),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
@@ -133,6 +145,11 @@ impl World {
             Line::Gone(hosts) => self.say_hosts_are_gone(&hosts),
             Line::Hire(count) => (0..count).for_each(|_| self.inflict(Harm::Newcomer, 0, now..now)),
             Line::Heal => self.env.network.heal(),
+            Line::FillStore(time) => {
+                self.count(Harm::StoreOutage);
+                self.disturb_until(now + time);
+                self.env.store.full_until = now + time;
+            }
             Line::WipeStore => {
                 self.count(Harm::StoreForgets);
                 self.director.wiped = self.env.store.backups.last().cloned().unwrap_or_default();
@@ -183,13 +200,18 @@ impl World {
                 self.count(Harm::Pause);
                 self.env.hosts[host].crawl = Some(time);
             }
+            Deed::Slow(time) => _ = self.env.scenario.sickness.links.insert(host, now..now + time),
             Deed::Hang(time) => {
                 self.count(Harm::Hang);
                 self.disturb_until(now + time);
                 self.tell(host, Input::Order(Order::Hang(now + time)));
             }
-            Deed::Flush => self.tell(host, Input::Order(Order::Flush)),
+            Deed::Request(kind) => self.tell(host, Input::Order(Order::Request(kind))),
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
+            Deed::Signal => {
+                self.do_to(host, Deed::Leave);
+                self.tell(host, Input::Order(Order::Signal));
+            }
             Deed::Close => {
                 self.count(Harm::Close);
                 self.tell(host, Input::Order(Order::CloseAfterStep));

@@ -109,8 +109,7 @@ class HookState:
         self._hooks += [self._accumulation, self.ringsum_state.hook]
         for each in optimizers:
             self._watch(each)
-        if not optimizers:
-            before_any_update(self._meet)
+        before_any_update(self._meet)
 
     @property
     def scaler(self) -> GradScaler | None:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from ringsum.core.widths import DEFAULT_COMPRESSION, TRAINING_TUNING, wider_tensors
+from ringsum.core.widths import DEFAULT_COMPRESSION, wider_tensors
 
 from . import corpora, leads, model
 from .baselines import Float16, Float32, PowerSgd
@@ -149,10 +149,7 @@ def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
     widths = {}
     if bits := settings.pop("matrix_bits", None):
         widths = dict.fromkeys(model.hidden_matrices(shapes), bits)
-    return settings | {
-        "tensor_bits": widths,
-        "tuning": TRAINING_TUNING | settings.get("tuning", {}),
-    }
+    return settings | {"tensor_bits": widths}
 
 
 def load(path: Path) -> list[Result]:

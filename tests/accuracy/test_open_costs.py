@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from ringsum.core.widths import TRAINING_TUNING
 
 SHAPES = {"weight": (64, 256)}
 
@@ -29,8 +28,8 @@ def test_stale_above_writes_off_only_a_debt_far_above_the_steps(job, size, steps
 @pytest.mark.parametrize(
     "sizes", [[40] * 5 + [1] * 60, [1] * 10 + [1e6] + [1] * 50], ids=["a fall", "a spike"]
 )
-def test_the_wrappers_tuning_keeps_every_debt_through_owed_rounds_and_spoils_no_step(job, sizes):
-    rings, rng = job.found(3, SHAPES, bits=2, tuning=TRAINING_TUNING), np.random.default_rng(0)
+def test_a_job_keeps_every_debt_through_owed_rounds_and_spoils_no_step(job, sizes):
+    rings, rng = job.found(3, SHAPES, bits=2), np.random.default_rng(0)
     put_off = np.zeros(SHAPES["weight"])
     for number, size in enumerate(sizes):
         if number % 45 == 12:

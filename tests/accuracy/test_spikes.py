@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from ringsum.core.widths import TRAINING_TUNING
 from threaded_job import bits_of, crash, gradient, total
 
 SHAPES = {"weight": (96, 256), "tail": (3, 100), "bias": (5,)}
@@ -168,9 +167,7 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_costs_no_more_bytes(j
 
 @pytest.mark.parametrize("away", [{"step_timeout": 1}, {"straggler_wait": 0.2}])
 def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
-    rings = job.found(
-        4, SHAPES, tuning=TRAINING_TUNING | {"stale_above": 16}, min_workers=3, **away
-    )
+    rings = job.found(4, SHAPES, tuning={"stale_above": 16}, min_workers=3, **away)
 
     def largest_sum(rings, size):
         def allreduce(ring):

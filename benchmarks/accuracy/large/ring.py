@@ -4,7 +4,6 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 
 import torch
-from ringsum.core.widths import TRAINING_TUNING
 from torch import Tensor
 
 from ..members import Members
@@ -16,7 +15,7 @@ class Ring:
         self, like: Sequence[Tensor], seed: int, stack: ExitStack, tuning: Mapping[str, float]
     ) -> None:
         shapes = {f"{at:03}": tuple(each.shape) for at, each in enumerate(like)}
-        members = Members(shapes, MEMBERS, job=f"seed-{seed}", tuning={**TRAINING_TUNING, **tuning})
+        members = Members(shapes, MEMBERS, job=f"seed-{seed}", tuning=tuning)
         self._members, self._like = stack.enter_context(members), like
 
     def hand_in(self, member: int, gradients: Sequence[Tensor]) -> None:

@@ -3,7 +3,6 @@
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from ringsum.core.widths import TRAINING_TUNING
 from xxhash import xxh32
 
 from ..members import Members
@@ -23,7 +22,7 @@ def of_codec(members: int) -> str:
     # Unlike `Generator`, this gives the same numbers in every release of NumPy.
     rng, digest = np.random.RandomState(0), xxh32()
     # A job's name seeds its rotations.
-    settings = {"job": "digest", "compression": 16, "tuning": TRAINING_TUNING}
+    settings = {"job": "digest", "compression": 16}
     with (
         TemporaryDirectory() as folder,
         Members(SHAPES, members, state_dir=folder, **settings) as ring,

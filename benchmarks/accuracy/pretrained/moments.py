@@ -8,7 +8,6 @@ from typing import Any
 
 import ringsum
 import torch
-from ringsum.core.widths import TRAINING_TUNING
 from torch import Tensor, nn
 
 
@@ -23,7 +22,7 @@ class TrueSecondMoment:
         settings = {key: place[key] for key in ("coordinator", "state_dir", "threads")}
         settings |= {"job": f"{place['job']}-members", "workers": members}
         settings |= {"heartbeat_timeout": place["heartbeat_timeout"]}
-        settings |= {"compression": 16, "tuning": TRAINING_TUNING}
+        settings |= {"compression": 16}
         names = [f"m{number}" for number in range(members)]
         self._rings = [*self._pool.map(lambda n: ringsum.join(shapes, name=n, **settings), names)]
 

@@ -2,7 +2,7 @@
 //!
 //! Two hold the factor that its decoded shape is multiplied by: a float with 9 bits of exponent and
 //! 7 of fraction. That reaches from 2^-256 to 2^256, well past float32 at both ends, as the factors
-//! of subnormal and of huge tiles must. The third is for reports: it says how much of the tile is error.
+//! of subnormal and of huge tiles must. The third says how much of the tile is error.
 
 pub const LEN: usize = 3;
 

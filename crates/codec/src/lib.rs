@@ -25,6 +25,8 @@
 //!
 //! Zeros stay exactly zero (`mask`), and a tensor that nobody has added costs nothing (`message`).
 //! Exact tensors and flushes travel as float32 (`plain`).
+//!
+//! What the error adds to Adam's second moment can be taken out again (`moment`).
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
 // kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
@@ -51,6 +53,7 @@ mod mask_code;
 mod measure;
 mod memory;
 mod message;
+mod moment;
 mod offload;
 mod packing;
 mod plain;
@@ -76,9 +79,10 @@ pub use layout::{Layout, TensorSpec};
 pub use measure::{Findings, Measure};
 pub use memory::{Sink, Source};
 pub use message::{Message, OWNER};
+pub use moment::{Correction, Limits, correct};
 pub use offload::{Device, Launch};
 pub use settings::{LEAST_EXTRA_BITS, MOST_EXTRA_BITS, Settings, SettingsError};
 pub use simd::simd_level;
 pub use sketch::{BUCKETS, Sketch, Sketches};
 pub use state::StateError;
-pub use tiling::MOST_BLOCK_LEN;
+pub use tiling::{MOST_BLOCK_LEN, Tiling};

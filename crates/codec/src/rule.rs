@@ -4,10 +4,11 @@
 //! the input's, so a payment never has more than a fixed part of the quantizer's own noise.
 //!
 //! An unbiased result has the sum's energy *and* the error's. Adam divides by the root of that, so it
-//! takes shorter steps than in float32. An owner therefore shrinks its result back to about the sum's
-//! energy. That part, the *holdback*, joins both accounts like any error, and the owner pays them
-//! slowly: a quick payment would take the damping out of momentum. As `recent` is in units of each
-//! step, small steps have their holdback beside large ones, and get none of the large ones' size.
+//! takes shorter steps than in float32. A caller that has the optimizer mends that there (`moment`).
+//! Otherwise an owner shrinks its result back to about the sum's energy. That part, the *holdback*,
+//! joins both accounts like any error, and the owner pays them slowly: a quick payment would take the
+//! damping out of momentum. As `recent` is in units of each step, small steps have their holdback
+//! beside large ones, and get none of the large ones' size.
 
 use std::ops::Range;
 

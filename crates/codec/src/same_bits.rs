@@ -157,11 +157,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xca53_e6ba_ff86_294d),
-        (2, 0x415a_3201_2528_b87e),
-        (3, 0x5afd_377c_9428_23b0),
-        (4, 0x86f6_c0fb_682d_a532),
-        (8, 0x6320_9cef_6483_dadb),
+        (1, 0x1511_75c1_be94_16d4),
+        (2, 0xd799_5fd7_a440_9311),
+        (3, 0x7c1d_a581_a4ea_d6b2),
+        (4, 0xaf30_c3e7_5d80_e867),
+        (8, 0xb0b3_1aef_ed42_7881),
         (32, 0xcace_4319_3576_724e),
     ];
     let found =
@@ -174,7 +174,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xe5ba_0ab5_1a9c_7cb9, "{found:x}");
+    assert!(found == 0xcc0b_adae_7600_95bd, "{found:x}");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The row and column scales of a tile, which are taken from the tile itself and sent with it.
 //!
 //! A rotation spreads noise evenly, and Adam would magnify what lands on quiet values. So a tile is
-//! first divided by its columns' norms, and then by its rows', each to the power 0.75. For any power
-//! up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
+//! first divided by its columns' norms, and then by its rows', each to a power of 0.75 to 1 (`ladder`).
+//! For any power up to 1, that adds nothing to the noise's energy, by Chebyshev's sum inequality.
 
 use crate::bits::{ones, places};
 use crate::energy::{Total, products};

@@ -92,7 +92,10 @@ impl Settings {
             shrink: 5.0,
             early_steps: 100,
             row_column_scales: true,
-            drains: true,
+            // Gains a way to empty the residuals with no call but sums of zeros. Off since such a
+            // step delivers an old spike's whole error, which would wreck a model. Turn it on only
+            // if no optimizer takes the sums. See journal/bugs/a-spikes-error-returns-under-join.md.
+            drains: false,
             // At 16, a large spike's error is written off, and cannot reach a later save or flush.
             // Off since the sums then no longer add up to the gradients. Turn it on if an optimizer
             // takes the sums, as all of `ringsum.torch` does. See journal/two-accounts.md.

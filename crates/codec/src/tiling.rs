@@ -22,8 +22,10 @@ const LEAST_BLOCKS: usize = 32;
 const FINE_ROWS: usize = 24;
 /// A matrix of fewer rows is a vector.
 pub const LEAST_ROWS: usize = 2;
-/// A matrix that is too wide even for strips of this many rows is taken for a vector.
+/// A matrix that is too wide even for strips of this many rows has longer blocks than its model's
+/// size allows, since its columns need their scales. Its strips then have up to [`WIDE_STRIP`] rows.
 const LEAST_STRIP: usize = 4;
+const WIDE_STRIP: usize = 16;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
 const PLAIN_ROWS: usize = 4;
 
@@ -54,7 +56,7 @@ impl Tiling {
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / LEAST_STRIP {
+        if columns <= 1 || columns > MOST_BLOCK_LEN / LEAST_ROWS {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -70,9 +72,10 @@ impl Tiling {
         if height < LEAST_ROWS {
             return Self::VECTOR;
         }
-        let rows = match SIDE * columns <= most_len(LEAST_BLOCKS) {
-            true => SIDE,
-            false => 1 << (most_len(2 * LEAST_BLOCKS) / columns).ilog2(),
+        let rows = match most_len(2 * LEAST_BLOCKS) / columns {
+            _ if SIDE * columns <= most_len(LEAST_BLOCKS) => SIDE,
+            fitting @ LEAST_STRIP.. => 1 << fitting.ilog2(),
+            _ => WIDE_STRIP.min(1 << (MOST_BLOCK_LEN / columns).ilog2()),
         };
         Self { columns, rows, column_bits: if rows.min(height) < FINE_ROWS { 2 } else { 3 } }
     }

@@ -6,6 +6,7 @@ FN bool exists(const Tile *tile, int row, int column) {
     return row < tile->height && column < (row + 1 == tile->height ? tile->last_width : tile->width);
 }
 
+FN int full_count(const Tile *tile) { return (tile->height - 1) * tile->width + tile->last_width; }
 FN u64 place(const Tile *tile, int row, int column) { return tile->start + (u64)row * tile->stride + column; }
 FN u64 packed_place(const Tile *tile, int row, int column) { return tile->packed_start + row * tile->width + column; }
 
@@ -60,6 +61,24 @@ FN bool hold_back(Room *room, const u8 *recent, const Rule *rule, Terms *terms, 
     }
     terms->of_residual = fmax(terms->of_residual + pushed, 0.0);
     return true;
+}
+
+// `TileCodec::new`, with `most_len` of `mask_code.rs`.
+FN const Grid *grid_for(const Room *room, const Buffers *buffers, const Tile *tile) {
+    const Grid *grid = buffers->grids + tile->grid, *finest = buffers->grids + FINEST_GRID;
+    int count = live_count(room), full = full_count(tile), bits = 2 * SIDE + 8, edges = 0;
+    if (count <= tile->most_sparse_count) return finest;
+    if (count == full) return grid;
+    if (is_scattered(room)) {
+        FOR(row, tile->height) if (room->live_rows >> row & 1) {
+            u64 zeros = room->live_columns & ones(row + 1 == tile->height ? tile->last_width : tile->width) ^ room->mask[row];
+            edges += count_ones(zeros ^ zeros << 1);
+        }
+        bits += least(SIDE + 7 * least(edges, least(count, full - count)), full);
+    }
+    int bytes = 4 * string_bits(grid, (full + SHORTS - 1) / SHORTS) - (bits + 7) / 8;
+    while (grid < finest && 4 * string_bits(grid + 1, live_vectors(room)) <= bytes) grid++;
+    return grid;
 }
 
 // Writes `size` times `tile`, and gives the size that was sent. The shorts are left unrotated.
@@ -137,11 +156,11 @@ FN bool hop_tile(const Buffers *buffers, Room *room, u32 index) {
     RARE_UNLESS(waiting == 0 || waiting >= 0x1p-80);
     Terms terms = {0, 0, 0, pass->rule.forgetting};
     if (live_count(room)) {
-        const Grid *grid = buffers->grids + (live_count(room) <= tile->most_sparse_count ? FINEST_GRID : tile->grid);
+        const Grid *grid = grid_for(room, buffers, tile);
         SQUARES(LIVE(RECENT));
         terms.of_recent = fmin(pass->rule.feedback, pass->rule.noise / total(room, 0));
         terms.of_residual = fmin(pass->rule.repayment, pass->rule.noise / (owed / input));
-        if (pass->rule.shrink > 0)
+        if (pass->rule.shrink > 0 && 8 * live_count(room) >= 7 * full_count(tile))
             RARE_UNLESS(hold_back(room, recent, &pass->rule, &terms, grid->noise, their_error / input, size, sqrt(owed)));
         RARE_UNLESS(is_ordinary_factor(terms.of_residual / size));
         float of_input = (1 - terms.holdback) / size, of_residual = terms.of_residual / size;

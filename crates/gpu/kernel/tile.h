@@ -49,7 +49,6 @@ FN float fit(Room *room, const Tables *tables, Scaled scaled) {
     EACH(l, LANES) room->lanes[l] = (columns[l] + columns[l + 16]) + (columns[l + 32] + columns[l + 48]);
     float plain = sum_of_lanes(room->lanes);
     bool is_coarse = scaled.column_bits == 2;
-    bool is_scattered = live_count(room) != count_ones(room->live_rows) * count_ones(room->live_columns);
     make_even(room);
     if (scaled.sides[0]) choose(room, tables, 0, scaled.column_bits);
     FOR(attempt, is_coarse ? 3 : 1) {
@@ -63,7 +62,7 @@ FN float fit(Room *room, const Tables *tables, Scaled scaled) {
             room->lanes[lane] = sum;
         }
         float energy = sum_of_lanes(room->lanes);
-        if (!is_scattered && !is_coarse) return energy;
+        if (!is_scattered(room) && !is_coarse) return energy;
         SQUARES(is_live(room, row, column) ? scale_of(tables, room, 0, column) : 0);
         if (energy * (total(room, tables) / live_count(room)) <= 1.1f * plain) return energy;
         EACH(_, 1) room->ladders[0] = most(room->ladders[0] - 1, 0);

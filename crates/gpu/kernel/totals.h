@@ -9,6 +9,7 @@ FN int rank(const Room *room, int row, int column) {
 
 FN int live_count(const Room *room) { return room->before[SIDE]; }
 FN int live_vectors(const Room *room) { return (live_count(room) + SHORTS - 1) / SHORTS; }
+FN bool is_scattered(const Room *room) { return live_count(room) != count_ones(room->live_rows) * count_ones(room->live_columns); }
 
 FN void count_mask(Room *room) {
     EACH(_, 1) {

@@ -12,6 +12,7 @@ mod digest;
 mod fork;
 mod job;
 mod lending;
+mod moments;
 mod observer;
 mod outputs;
 mod panics;
@@ -47,6 +48,8 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(bus::stream_copy, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(moments::correct_moments, module)?)?;
+    module.add_function(wrap_pyfunction!(moments::tiling, module)?)?;
     module.add_class::<quotas::Quotas>()?;
     module.add_function(wrap_pyfunction!(job::play_hands, module)?)?;
     module.add_function(wrap_pyfunction!(job::split_notes, module)?)?;

@@ -29,6 +29,7 @@ from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange, ring_names
 from ringsum.torch.guard import Guard
 from ringsum.torch.memory import allocate
+from ringsum.torch.moments import Moments
 from ringsum.torch.optimizers import as_list, before_any_update, holds_any, parameters_of
 from ringsum.torch.placing import placed
 from ringsum.torch.private import GradBucket
@@ -57,8 +58,8 @@ class HookState:
     """Joins the job in lockstep: `model.register_comm_hook(HookState(model), ddp_hook)`.
 
     The rank and the number of workers are those of the model's process group. The other arguments
-    and the attributes are as for `DataParallel`. Give `optimizer` if it is Muon, Adafactor or the
-    like, which need more bits.
+    and the attributes are as for `DataParallel`. Give `optimizer` unless it is Adam or AdamW, since
+    the others need settings of their own.
     """
 
     def __init__(
@@ -94,7 +95,7 @@ class HookState:
         """Each one's first parameter, its averages, and DDP's wait for it."""
         self._discards = Discards(self.ring, ring_names(parameters))
         self._accumulation = Accumulation(self.ring, ring_names(parameters))
-        self._guard = Guard(parameters.values())
+        self._guard, self._moments = Guard(parameters.values()), Moments(parameters)
         self.ringsum_state = RingsumState(
             self.ring,
             model.module,
@@ -106,7 +107,7 @@ class HookState:
         )
         self._gradient_hooks = GradientHooks(parameters.values(), WeakHook(self._on_gradient))
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling]
-        self._hooks += [self._accumulation, self.ringsum_state.hook]
+        self._hooks += [self._accumulation, self._moments, self.ringsum_state.hook]
         for each in optimizers:
             self._watch(each)
         before_any_update(self._meet)
@@ -250,6 +251,7 @@ class HookState:
             future.set_result(result)
         self._discards.note_step(self.last_step, averages)
         self._accumulation.note_step(averages)
+        self._moments.note_step(self.last_step, self.ring.shapes, self._accumulation.earlier)
         self._accumulation.earlier = {}
         self._gradient_hooks.collect(None)
         if self.ring.make_owed_round() and self.last_step:

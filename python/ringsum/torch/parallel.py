@@ -32,6 +32,7 @@ from ringsum.torch.exchange import Exchange, Outcome, ring_names
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
+from ringsum.torch.moments import Moments
 from ringsum.torch.optimizers import as_list, before_any_update, parameters_of, with_inner
 from ringsum.torch.placing import placed
 from ringsum.torch.progress import Progress
@@ -121,6 +122,7 @@ class DataParallel(nn.Module):
         self._buffer_sync = Buffers(module, shared_buffers, broadcast_buffers)
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
+        self._moments = Moments(parameters)
         self._weight: float | None = None
         """Given since the last summed pass."""
         self._step_weight: float | None = None
@@ -326,7 +328,7 @@ class DataParallel(nn.Module):
         self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling, state.hook]
-        self._hooks += [self._accumulation, *self.progress.attach()]
+        self._hooks += [self._accumulation, self._moments, *self.progress.attach()]
         for optimizer in self._optimizers:
             self._watch(optimizer)
         before_any_update(self._meet)
@@ -506,6 +508,7 @@ class DataParallel(nn.Module):
         averages = gradients if step else {}
         self._discards.note_step(step, averages)
         self._accumulation.note_step(averages)
+        self._moments.note_step(step, self.ring.shapes, self._accumulation.earlier)
         if self._weight is not None:
             self._step_weight = self._weight
         self._weight, self._updated = None, set()

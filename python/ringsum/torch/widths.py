@@ -13,9 +13,11 @@ from ringsum.core.settings import resolve_width
 from ringsum.core.widths import (
     LION_TUNING,
     MUON_BITS,
+    NO_HOLDBACK,
     RELATIVE_STEP_BITS,
     is_compression_off,
 )
+from ringsum.torch.moments import CORRECTED
 from ringsum.torch.optimizers import is_zero_redundancy
 
 logger = logging.getLogger("ringsum")
@@ -77,17 +79,23 @@ def _choose_bits(
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
-    has_lion = any("lion" in _class_of(each).__name__.lower() for each in optimizers)
-    tuning = {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
+    tuning = {**_usual_tuning([*map(_class_of, optimizers)]), **(settings.get("tuning") or {})}
     momentum = max(map(_momentum, optimizers), default=0.0)
     is_held_back = "shrink" not in tuning and not is_compression_off()
     if momentum > _MEASURED_MOMENTUM and is_held_back and resolve_width(settings)[0] < MUON_BITS:
         logger.warning(
             "ringsum holds back a part of each sum, which was measured only with a momentum of "
             "%g, and this job has %g. tuning=%s turns that off. %s",
-            *(_MEASURED_MOMENTUM, momentum, LION_TUNING, _HOW_TO_CHECK),
+            *(_MEASURED_MOMENTUM, momentum, NO_HOLDBACK, _HOW_TO_CHECK),
         )
     return tuning
+
+
+def _usual_tuning(kinds: Sequence[type]) -> Mapping[str, Any]:
+    """A hook that is told of no optimizer most likely has Adam. Several may be a game's."""
+    if any("lion" in kind.__name__.lower() for kind in kinds):
+        return LION_TUNING
+    return NO_HOLDBACK if len(kinds) != 1 or kinds[0] in CORRECTED else {}
 
 
 def _momentum(optimizer: Optimizer) -> float:

@@ -11,6 +11,7 @@ use crate::hop::Sent;
 use crate::job::{Job, Sketcher};
 use crate::layout::Run;
 use crate::mask::{Mask, Rows};
+use crate::measure::Measure;
 use crate::memory::Sink;
 use crate::message::{Reader, Writer};
 use crate::rule::Rule;
@@ -202,7 +203,7 @@ fn launch_hop(
     Some(reports)
 }
 
-/// Delivers a compressed run, and gives its energy. If it gives `None`, it has changed only the sums.
+/// Delivers a compressed run, and measures it. If it gives `None`, it has changed only the sums.
 pub struct Deliver<'a, 'b, 'c>(
     pub &'a dyn Device,
     pub &'a Run,
@@ -212,10 +213,10 @@ pub struct Deliver<'a, 'b, 'c>(
 );
 
 impl Kernel for Deliver<'_, '_, '_> {
-    type Output = Option<f64>;
+    type Output = Option<Measure>;
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Option<f64> {
+    fn run<V: Vector>(self) -> Option<Measure> {
         let Self(device, run, reader, sink, sketches) = self;
         let (mut parts, mut full, mut copy) = (Parts::default(), Mask::EMPTY, reader.clone());
         for window in run.windows() {
@@ -224,7 +225,7 @@ impl Kernel for Deliver<'_, '_, '_> {
         }
         let (dtype, column_bits) = (sink.dtype as u32, run.tiling.column_bits as u32);
         let pass = Pass { dtype, factor: sink.factor, column_bits, ..Pass::default() };
-        let (tiles, mut energy) = (Vec::from_iter(run.windows().map(tile_at)), 0.0);
+        let (tiles, mut measure) = (Vec::from_iter(run.windows().map(tile_at)), Measure::default());
         let reports =
             parts.launch((device, false), (pass, &tiles), [&[]; 3], [sink.bytes, &mut []])?;
         for (window, Report { sent_energy, .. }) in run.windows().zip(&reports) {
@@ -232,9 +233,9 @@ impl Kernel for Deliver<'_, '_, '_> {
             if let Some((codec, bytes)) = reader.tile((run, &window), &full) {
                 let spread = codec.codes(bytes).spread::<V>(codec.mask);
                 sketches.note_noise(sent_energy * codec.noise(), spread.into());
-                energy += sent_energy;
+                measure.note_delivered(*sent_energy, codec.mask.count, bytes);
             }
         }
-        Some(energy)
+        Some(measure)
     }
 }

@@ -53,7 +53,7 @@ impl Tile {
 
         let is_sparse =
             8 * count <= exist && grid::len(256, count) <= grid::len(format.levels, exist);
-        let levels = if is_sparse { 256 } else { format.levels };
+        let levels = if is_sparse { 256 } else { finest_levels(&live, format) };
         let (scales, divided_energy) = Scales::fit(&paid, &live, format);
         let gain = (32_000 - 2 * (draw(format.key, u64::MAX) % 256)) as f32 / divided_energy.sqrt();
         let divided = |i: usize| {
@@ -91,6 +91,25 @@ impl Tile {
         self.error = f64::from_bits((share + (1010 << 4)) << 48) * sent_energy;
         [&(code as u16).to_le_bytes()[..], &[share as u8], &scales.bytes(), &packed].concat()
     }
+}
+
+/// The most at which the live values, with the room that is kept for their mask, fit a full tile's bytes.
+fn finest_levels(live: &[bool], format: &Format) -> u16 {
+    let (count, exist) = (count(live), count(&format.exists));
+    let rows = Vec::from_iter(live.chunks(SIDE).map(|row| row.contains(&true)));
+    let columns = Vec::from_iter((0..SIDE).map(|at| live[at..].iter().step_by(SIDE).any(|&it| it)));
+    let is_hole = |i: usize| format.exists[i] && rows[i / SIDE] && columns[i % SIDE] && !live[i];
+    let edges = (0..LEN).filter(|&i| is_hole(i) != (i % SIDE > 0 && is_hole(i - 1))).count();
+    let list = match count == self::count(&rows) * self::count(&columns) {
+        true => 0,
+        false => exist.min(64 + 7 * edges.min(count).min(exist - count)),
+    };
+    let fits = |&levels: &u16| {
+        grid::len(levels, count) + (136 + list).div_ceil(8) <= grid::len(format.levels, exist)
+    };
+    let finer =
+        [3, 4, 5, 6, 8, 11, 16, 32, 64, 128, 256].into_iter().filter(|&it| it > format.levels);
+    finer.take_while(fits).last().unwrap_or(format.levels)
 }
 
 pub fn each(value: impl FnMut(usize) -> f32) -> Vec<f32> {

@@ -14,7 +14,7 @@ pub struct Side {
 }
 
 fn halvings(ladder: usize, rung: f64) -> f64 {
-    8.0 * (-((15 - ladder) as f64) / 2.0).exp2() * (rung / 7.0) * (1.0 + rung / 7.0) / 2.0
+    12.0 * (-((15 - ladder) as f64) / 2.0).exp2() * (rung / 7.0) * (1.0 + rung / 7.0) / 2.0
 }
 
 impl Side {
@@ -37,7 +37,8 @@ impl Side {
         }
         let most = energies.into_iter().fold(0.0, f32::max);
         let least = energies.into_iter().filter(|&it| it > 0.0).fold(most, f32::min).next_down();
-        let energy = |halvings: f64| (-halvings / 0.375).exp2() as f32;
+        let energy =
+            |down: f64| (-down.min(4.5) / 0.375 - 2.0 * (down - 4.5).max(0.0)).exp2() as f32;
         let falls_short = |&ladder: &usize| least < energy(1.2 * halvings(ladder, 7.0)) * most;
         let ladder = (0..15).filter(falls_short).count();
         let rungs = energies.map(|it| {

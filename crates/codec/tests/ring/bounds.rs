@@ -210,3 +210,58 @@ fn residuals_that_are_shared_out_again_and_again_stay_bounded() {
     let (early, late) = (peak(0..2000), peak(2000..6000));
     assert!(late < 1.5 * early, "{early} grew to {late}");
 }
+
+/// The residuals' mean energy in each quarter of a run, over a sum's. The gradients have a steady
+/// mean that is as large as their noise. `move_residuals` comes before every 24th step.
+fn residuals_by_quarter(shrink: &str, move_residuals: fn(&mut Ring, usize)) -> [f64; 4] {
+    const QUARTER: usize = 1200;
+    let (tree, settings) = (Tree::stars(&[(MEMBERS, 2)]), tuned(2, &[("shrink", shrink)]));
+    let (mut ring, mut found) = (Ring::new(tree, vec![tensor(&[16, SIDE])], settings), [0.0; 4]);
+    let mean = ring.gradients(|_, _| 1.0).remove(0);
+    for step in 0..4 * QUARTER {
+        if step % 24 == 0 {
+            move_residuals(&mut ring, step);
+        }
+        let mut gradients = ring.gradients(|_, _| 1.0);
+        for gradient in &mut gradients {
+            gradient.iter_mut().zip(&mean).for_each(|(value, mean)| *value += mean);
+        }
+        let sum = energy(&ring.step(&gradients).unwrap());
+        let residuals: f64 = ring.residuals.iter().map(|it| energy(it)).sum();
+        found[step / QUARTER] += residuals / sum / QUARTER as f64;
+    }
+    found
+}
+
+/// A member leaves, each row of its residual goes to some other, and a new one takes its place.
+fn hand_over(ring: &mut Ring, step: usize) {
+    let pick = |key: usize, count: usize| (uniform([step, key]) * count as f32) as usize;
+    let leaver = pick(usize::MAX, MEMBERS);
+    for at in 0..ring.residuals[leaver].len() {
+        let heir = (leaver + 1 + pick(at / SIDE, MEMBERS - 1)) % MEMBERS;
+        ring.residuals[heir][at] += std::mem::take(&mut ring.residuals[leaver][at]);
+    }
+    ring.recents[leaver].fill(0);
+}
+
+#[test]
+fn frequent_exact_saves_leave_residuals_bounded_where_gradients_have_a_steady_mean() {
+    for (shrink, most) in [("0", 1.0), ("5", 25.0)] {
+        let found = residuals_by_quarter(shrink, |ring, _| ring.share_residuals());
+        assert!(found[3] < most && found[3] < 1.1 * found[2], "{found:?} at {shrink}");
+    }
+}
+
+#[test]
+fn short_lived_members_leave_residuals_bounded_without_the_holdback() {
+    let found = residuals_by_quarter("0", hand_over);
+    assert!(found.into_iter().all(|energy| energy < 2.0), "{found:?}");
+}
+
+/// An open bug: journal/bugs/residuals-grow-with-short-lived-workers.md.
+#[test]
+#[should_panic(expected = "they keep growing")]
+fn short_lived_members_leave_residuals_bounded_with_the_holdback() {
+    let found = residuals_by_quarter("5", hand_over);
+    assert!(found[3] < 1.5 * found[1], "they keep growing: {found:?}");
+}

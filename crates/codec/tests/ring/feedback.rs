@@ -6,7 +6,8 @@ use crate::simulation::{ONE_BIT_LEAVES, Ring, Tree, energy, tensor, tuned};
 /// them. The first repays at half the pace, and takes longer to settle.
 fn settled(tree: Tree, bits: u8) -> [Ring; 2] {
     [(&[("early_steps", "1000000")][..], 1000), (&[], 300)].map(|(tuning, steps)| {
-        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, tuning));
+        let tuning = [tuning, &[("drains", "on")]].concat();
+        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, &tuning));
         (0..steps).for_each(|_| _ = ring.gaussian_step(1.0));
         ring
     })
@@ -61,9 +62,8 @@ fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
 }
 
 #[test]
-fn a_job_that_does_not_drain_keeps_its_residuals_through_zeros() {
-    let mut ring =
-        Ring::new(Tree::flat(2, 2), vec![tensor(&[300])], tuned(2, &[("drains", "off")]));
+fn by_default_a_job_keeps_its_residuals_through_zeros() {
+    let mut ring = Ring::new(Tree::flat(2, 2), vec![tensor(&[300])], tuned(2, &[]));
     ring.gaussian_step(1.0);
     let before = ring.residuals.clone();
     assert!((0..20).all(|_| ring.gaussian_step(0.0) == 0.0) && ring.residuals == before);

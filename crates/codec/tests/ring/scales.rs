@@ -115,9 +115,9 @@ fn a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column() {
 
 #[test]
 fn quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size() {
-    for [rows, columns] in
-        [[2, 1000], [4, 1000], [8, 1000], [16, 1000], [23, 1000], [64, 8000], [24, 30_000]]
-    {
+    let low = [2, 4, 8, 16, 23].map(|rows| [rows, 1000]);
+    let wide = [[64, 8000], [24, 30_000], [20, 40_000], [4, 300_000]];
+    for [rows, columns] in low.into_iter().chain(wide) {
         let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[rows, columns])], tuned(2, &[]));
         let is_quiet = |place: &usize| (place % columns).is_multiple_of(10);
         let gradients = ring.gradients(|_, place| if is_quiet(&place) { 0.03 } else { 1.0 });
@@ -127,5 +127,18 @@ fn quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size() {
         // Without column scales it is 130.
         let error = energy(&quiet) / quiet.len() as f64;
         assert!(error < 6.0, "{error} at {rows} by {columns}");
+    }
+}
+
+#[test]
+fn columns_that_differ_three_thousandfold_all_get_noise_near_their_own_size() {
+    let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[1024, 64])], tuned(2, &[]));
+    let size = |place: usize| 3000_f32.powf(-((place % 64) as f32) / 63.0);
+    let gradients = ring.gradients(|_, place| size(place));
+    let errors = ring.errors(&gradients);
+    for column in 0..64 {
+        let own = Vec::from_iter(errors[column..].iter().step_by(64).map(|it| it / size(column)));
+        let error = energy(&own) / own.len() as f64;
+        assert!(error < 4.0, "{error} in column {column}");
     }
 }

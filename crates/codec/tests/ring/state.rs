@@ -9,7 +9,8 @@ use crate::simulation::{Ring, Tree, tensor, tuned};
 const EARLIER: &[u8] = include_bytes!("earlier_release.state");
 
 fn ring(columns: usize, bits: u8) -> Ring {
-    Ring::new(Tree::flat(1, bits), vec![tensor(&[8, columns]), tensor(&[3])], tuned(bits, &[]))
+    let settings = tuned(bits, &[("drains", "on")]);
+    Ring::new(Tree::flat(1, bits), vec![tensor(&[8, columns]), tensor(&[3])], settings)
 }
 
 #[test]

@@ -51,6 +51,26 @@ fn the_values_between_zeros_have_no_bias_and_no_more_error() {
     }
 }
 
+#[test]
+fn a_tile_spends_what_its_idle_rows_save_on_a_finer_grid() {
+    let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[640, 64])], tuned(2, &[]));
+    let gradients = ring.gradients(|_, at| f32::from(at / 64 % 4 == 0));
+    let error = energy(&ring.errors(&gradients)) / energy(&gradients[0]);
+    assert!(error < 0.001, "{error}");
+    assert!(bytes_of_result(64, |row, _| row % 4 > 0) <= 1.0);
+}
+
+#[test]
+fn nothing_is_held_back_from_rows_that_may_be_rare() {
+    let settings = tuned(2, &[("early_steps", "0")]);
+    let mut ring = Ring::new(Tree::flat(2, 2), vec![tensor(&[640, 64])], settings);
+    let gradients = ring.gradients(|_, at| f32::from(at / 64 % 4 > 0));
+    let exact = Vec::from_iter(gradients[0].iter().zip(&gradients[1]).map(|(a, b)| a + b));
+    let sums = ring.step(&gradients).unwrap();
+    let delivered: f32 = sums.iter().zip(&exact).map(|(sum, exact)| sum * exact).sum();
+    assert!(f64::from(delivered) > 0.98 * energy(&exact), "{delivered}");
+}
+
 /// Beside those of a result that has no zeros.
 fn bytes_of_result(columns: usize, is_zero: impl Fn(usize, usize) -> bool) -> f64 {
     let mut ring = Ring::new(Tree::flat(2, 2), vec![tensor(&[400, columns])], tuned(2, &[]));

@@ -9,13 +9,14 @@ import numpy as np
 
 from .. import corpora, processes
 from . import runs, worker
+from .plain import PLAIN
 from .runs import FLOAT32, Result, Run
 from .table import table
 from .tasks import TASKS
 
 # The rates and the codec's rule were chosen on seeds below 400.
 SEEDS = [401, 402, 403, 404, 405]
-ON_A_CPU = [name for name in TASKS if not name.startswith("large")]
+ON_A_CPU = [name for name in TASKS if not name.startswith("large") and name not in PLAIN]
 
 
 def main() -> None:
@@ -44,7 +45,7 @@ def main() -> None:
 
 
 def execute(run: Run) -> Result:
-    values = sum(each.numel() for each in TASKS[run.task].network().parameters())
+    values = sum(it.numel() for it in TASKS[run.task].network().parameters() if it.requires_grad)
     shared = processes.PROCESSES.RawArray("f", 2 * run.workers * values)
     train = partial(worker.train, run, shared)
     outcomes = processes.run_workers(train, run.workers, run.seed, corpora.CACHE)
@@ -66,6 +67,9 @@ def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=f"python -m {__package__}", description=__doc__)
     parser.add_argument("build", help=f"a name for the installed ringsum, or {FLOAT32}")
     parser.add_argument("--tasks", nargs="+", choices=TASKS, default=ON_A_CPU)
+    parser.add_argument(
+        "--plain", dest="tasks", action="store_const", const=[*PLAIN], help="the tasks of plain.py"
+    )
     parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument(
         "--rates", type=float, nargs="*", default=[1, 0.7], help="shares of float32's best"

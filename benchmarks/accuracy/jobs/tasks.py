@@ -13,6 +13,7 @@ from torch import Tensor, nn
 
 from .. import corpora
 from .networks import Layer, Transformer
+from .plain import PLAIN
 
 WARM_UP, DECAY = 0.1, 0.5
 """Their shares of the steps."""
@@ -29,7 +30,8 @@ class Task(Protocol):
     def prepare(self) -> None:
         """Writes the data once, to files that all workers then read."""
 
-    def network(self) -> nn.Module: ...
+    def network(self) -> nn.Module:
+        """A `ModuleList` has a network for each turn, which that turn alone trains."""
 
     def optimizer(self, network: nn.Module, rate: float) -> torch.optim.Optimizer: ...
 
@@ -237,6 +239,7 @@ TASKS: dict[str, Task] = {
     "noise-floor": NoiseFloor(),
     "large": LargeText(0.001, steps=500, vocabulary=2048),
     "large-buckets": LargeText(0.001, steps=500, vocabulary=2048, has_buckets=True),
+    **PLAIN,
 }
 
 

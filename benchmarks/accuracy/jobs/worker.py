@@ -32,7 +32,7 @@ class Witness:
     def __init__(self, network: nn.Module, shared: Any, workers: int, rank: int) -> None:
         self.errors: list[float] = []
         self.values_summed = self._rounds = 0
-        self._rank, self._parameters = rank, [*network.parameters()]
+        self._rank, self._parameters = rank, [it for it in network.parameters() if it.requires_grad]
         copies = torch.frombuffer(shared, dtype=torch.float32).view(2, workers, -1)
         self._copies = copies.split([each.numel() for each in self._parameters], 2)
         for parameter, copy in zip(self._parameters, self._copies, strict=True):
@@ -59,7 +59,8 @@ def train(run: Run, shared: Any, **options: Any) -> Outcome:
     torch.manual_seed(run.seed)
     task, workers = TASKS[run.task], run.workers
     network = task.network().to("cuda" if torch.cuda.is_available() else "cpu")
-    optimizers = [task.optimizer(network, run.rate) for _ in range(task.turns)]
+    players = network if isinstance(network, nn.ModuleList) else [network] * task.turns
+    optimizers = [task.optimizer(each, run.rate) for each in players]
     witness = Witness(network, shared, workers, options["rank"])
     if run.build == FLOAT32:
         options["bits"] = 32

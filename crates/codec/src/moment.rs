@@ -10,7 +10,7 @@ use std::thread;
 use crate::dtype::Dtype;
 use crate::energy::products;
 use crate::ladder::squared_scale;
-use crate::memory::{Row, product, read_row, sum, to_floats, write_row};
+use crate::memory::{Row, product, read_row, sum, times, to_floats, write_row};
 use crate::simd::{self, Kernel, LANES, Level, Vector, prefetch, unrolled, with_standard_floats};
 use crate::tiling::{ACROSS, SIDE, Tiling, Window};
 
@@ -119,28 +119,32 @@ impl Kernel for Correction<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         let Limits { of_square, of_moment, most, decay, slack, .. } = self.limits;
+        let (of_square, of_moment, most) =
+            (V::splat(of_square), V::splat(of_moment), V::splat(most));
         let mut windows = self.tiling.windows(self.len());
         while let Some(window) = windows.next() {
             let Some([columns, rows]) = self.errors::<V>(window) else { continue };
-            let next = windows.clone().next().unwrap_or(window);
+            let (columns, next) = (load::<V>(&columns), windows.clone().next().unwrap_or(window));
             for row in 0..window.height {
-                let gradient = to_floats::<V>(read_row(self.dtype, self.gradient, window.row(row)));
-                let mut moment = to_floats::<V>(read_row(self.dtype, self.moment, window.row(row)));
-                let mut own = gradient;
+                let gradient = read_row::<V>(self.dtype, self.gradient, window.row(row));
+                let mut moment = read_row::<V>(self.dtype, self.moment, window.row(row));
+                let (mut own, errors) = (gradient, times(columns, rows[row]));
                 if !self.weights.is_empty() {
-                    own = to_floats::<V>(read_row(self.dtype, self.weights, window.row(row)));
-                    for i in 0..SIDE {
-                        let size = (gradient[i] + decay * own[i]).abs();
-                        own[i] = size - least(slack, size);
-                    }
+                    let weights = read_row(self.dtype, self.weights, window.row(row));
+                    own = sum(gradient, times(weights, decay));
+                    unrolled!(|i| {
+                        let size = own[i].and(V::splat_bits(u32::MAX >> 1));
+                        own[i] = size.sub(V::splat(slack).least_size([size; 4]));
+                    });
                 }
-                for i in 0..SIDE {
+                unrolled!(|i| {
                     // A zero has come through as a zero, or else the script has masked it.
-                    let error = if gradient[i] == 0.0 { 0.0 } else { columns[i] * rows[row] };
-                    let limit = of_square * (own[i] * own[i]) + of_moment * moment[i];
-                    moment[i] -= least(least(limit, most * moment[i]), error);
-                }
-                write_row(self.dtype, self.moment, window.row(row), load::<V>(&moment));
+                    let error = errors[i].clear_lanes(gradient[i].zero_lanes());
+                    let limit = own[i].mul(own[i]).mul_add(of_square, moment[i].mul(of_moment));
+                    let most = moment[i].mul(most);
+                    moment[i] = moment[i].sub(error.least_size([limit, most, limit, most]));
+                });
+                write_row(self.dtype, self.moment, window.row(row), moment);
                 self.fetch(self.gradient, next.row(row).start);
             }
         }
@@ -159,12 +163,6 @@ fn spread<V: Vector>(mut lines: [f32; SIDE], whole: f32) -> [f32; SIDE] {
         lines[i] *= each;
     }
     lines
-}
-
-/// Unlike `f32::min`, this is one instruction.
-#[inline(always)]
-fn least(a: f32, b: f32) -> f32 {
-    if a < b { a } else { b }
 }
 
 #[inline(always)]

@@ -76,7 +76,7 @@ def test_a_small_tensor_beside_huge_ones_keeps_its_own_relative_error(schedule):
 @SCHEDULES
 def test_a_spike_spoils_no_later_step_and_its_error_is_kept_until_a_drain(schedule):
     rng = np.random.default_rng(0)
-    with Members(SHAPES, 256, schedule=schedule) as members:
+    with Members(SHAPES, 256, schedule=schedule, tuning={"drains": True}) as members:
         usual = usual_error(members, rng)
         usual_residual = energy(members.residuals())
         owed = members.residuals().sum(axis=0, dtype=np.float64)

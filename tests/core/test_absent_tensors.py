@@ -127,7 +127,7 @@ def test_a_flush_on_request_delivers_the_residuals_of_absent_tensors_and_says_so
 
 
 def test_zeros_that_drain_one_tensor_leave_the_residual_of_an_absent_one(job):
-    rings = job.found(3, SHAPES)
+    rings = job.found(3, SHAPES, tuning={"drains": True})
     turn(job, rings, "ab")
     owed = [ring.residuals()["a"] for ring in rings]
     for _ in range(9):

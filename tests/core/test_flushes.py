@@ -104,7 +104,7 @@ def test_a_worker_that_abstains_is_not_a_member_of_the_step(job: Job, had_added:
 def test_a_residual_waits_while_its_gradient_is_absent_and_drains_when_that_is_zero(
     job: Job,
 ) -> None:
-    rings = job.found(5)
+    rings = job.found(5, tuning={"drains": True})
     job.step(rings)
     before = [ring.residuals() for ring in rings]
     for step in job.each(rings, lambda ring: ring.begin().finish()):

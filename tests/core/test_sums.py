@@ -154,7 +154,7 @@ def test_a_tensor_that_has_always_been_zero_stays_zero(job: Job) -> None:
 
 def test_residuals_stay_bounded_and_drain_when_the_input_is_zero(job: Job) -> None:
     shapes = {"weight": (64, 256)}
-    rings = job.found(5, shapes)
+    rings = job.found(5, shapes, tuning={"drains": True})
 
     def norm() -> float:
         return float(np.linalg.norm([ring.residuals()["weight"] for ring in rings]))

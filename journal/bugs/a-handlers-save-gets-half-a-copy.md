@@ -1,6 +1,6 @@
 # `state_dict()` lets a signal handler save weights that are half copied
 
-**Open.**
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Ring.state_dict` skips its test of `is_half_written` during a call, and a handler runs inside the call that it interrupts.
 
-**Fix.** None has been tried. Only the state's own methods need that exception.
+**Fix.** `state_dict()` raises whenever the state is half written, except inside the state's own `loaded()`.
 
-**Test.** `test_state_dict_raises_in_a_handler_while_the_state_is_half_copied` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_state_dict_raises_in_a_handler_while_the_state_is_half_copied`.

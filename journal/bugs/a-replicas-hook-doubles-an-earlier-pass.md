@@ -1,6 +1,6 @@
 # A replica's hook doubles an earlier pass's gradient
 
-**Open.**
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** A replica takes its averages in DDP's own bucket. `Gradients.averages` does not zero the places of absent tensors, as `Exchange.averages` does. So the bucket keeps the earlier passes, and `_add_earlier` adds them again.
 
-**Test.** `test_a_replicas_hook_keeps_a_gradient_that_a_later_pass_leaves_alone` is expected to fail.
+**Fix.** A replica zeroes the part of its bucket that nobody has added to, as a plain worker does.
+
+**Cost.** None.
+
+**Test.** `test_a_replicas_hook_keeps_a_gradient_that_a_later_pass_leaves_alone`.

@@ -1,6 +1,6 @@
 # A late founder replays over later weights if the job's first step had no gradient
 
-**Open.**
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `ReplayGuard.takes_a_copy` does not call a step with no members missed, and yet ends its doubt there.
 
-**Fix.** None has been tried. The doubt could last until the worker has been in a step.
+**Fix.** An empty step ends the doubt only if no later step is waiting.
 
-**Test.** `test_a_late_worker_does_not_replay_over_later_weights_if_the_first_step_was_empty` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_late_worker_does_not_replay_over_later_weights_if_the_first_step_was_empty`.

@@ -1,6 +1,6 @@
 # The drill misses a counter with a period of three
 
-**Open.** It passes a script whose real resumes differ.
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** The drill resumes at `steps // 2 | 1`, which is odd, but is 51, or 3 × 17. The counter has just come round there. A job of 50 steps resumes at 25, and so hides a period of five.
 
-**Test.** `test_an_undeclared_counter_that_acts_in_every_third_step_is_found` is expected to fail.
+**Fix.** The drill resumes at the first prime from the middle on.
+
+**Cost.** None.
+
+**Test.** `test_an_undeclared_counter_that_acts_in_every_third_step_is_found`.

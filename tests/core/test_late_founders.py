@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import numpy as np
 import ringsum
-from open_bugs import given, is_open
+from open_bugs import given
 from support import until
 
 ONES = {"w": np.ones(500_000, "f4")}
@@ -19,7 +19,6 @@ def found(job, weights):
     return job.each(range(2), lambda i: job.join(f"w{i}", shapes, state=[weights[i]], **settings))
 
 
-@is_open("a-repeated-call-counts-a-stale-gradient")
 def test_a_gradient_from_before_a_copy_does_not_count_in_a_repeated_call(job):
     weights = np.zeros((2, 4))
     first, late = found(job, weights)
@@ -42,7 +41,6 @@ def test_a_gradient_from_before_a_copy_does_not_count_in_a_repeated_call(job):
     assert first.allreduce(ONES).members == ("w0",)
 
 
-@is_open("an-empty-first-step-lets-steps-be-applied-twice")
 def test_a_late_worker_does_not_replay_over_later_weights_if_the_first_step_was_empty(job):
     weights = np.zeros((2, 4))
     first, late = found(job, weights)

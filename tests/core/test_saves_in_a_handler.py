@@ -5,7 +5,7 @@ import threading
 
 import numpy as np
 import ringsum
-from open_bugs import given, is_open
+from open_bugs import given
 
 
 class Signalled:
@@ -32,7 +32,6 @@ class Signalled:
         pass
 
 
-@is_open("a-handlers-save-gets-half-a-copy")
 def test_state_dict_raises_in_a_handler_while_the_state_is_half_copied(job):
     states, shapes = [Signalled(), Signalled()], {"w": (8,)}
     donor, ring = job.each(

@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from open_bugs import given, is_open
+from open_bugs import given
 
 SCRIPT = """
 import itertools, torch
@@ -17,7 +17,6 @@ job.run(lambda x: model(x).mean(), Batches(torch.ones(64, 2), 2), steps=200)
 """
 
 
-@is_open("the-drill-misses-a-period-of-three")
 def test_an_undeclared_counter_that_acts_in_every_third_step_is_found(tmp_path):
     drill = [sys.executable, "-m", "ringsum", "drill", "-n1", "--unconfined"]
     options = {"cwd": tmp_path, "env": os.environ | {"TMPDIR": str(tmp_path)}, "text": True}

@@ -51,12 +51,6 @@ def test_an_undeclared_scheduler_is_found_with_the_step_at_which_it_tells(projec
     assert "these differ: average, model, optimizer" in said
 
 
-def test_an_undeclared_counter_is_found_whatever_its_short_period(project):
-    script = SCRIPT.replace("def update():", "turns = iter(range(99))\n\n\ndef update():")
-    script = script.replace("data, 0.1)", "data, 0.1 * (next(turns) % 3 == 0))")
-    assert "these differ: average" in drill(project, "--steps=18", *TRAIN, script=script)
-
-
 def test_an_undeclared_average_that_only_a_score_shows_is_found(project):
     script = SCRIPT.replace(', "average": average', "").replace("weight.zero_()", "pass")
     said = drill(project, "--steps=20", "-n1", *TRAIN, script=script)

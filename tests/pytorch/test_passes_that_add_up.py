@@ -15,7 +15,6 @@ def found(case, workers, folder):
     return json.loads((folder / "0.json").read_text())
 
 
-@is_open("a-replicas-hook-doubles-an-earlier-pass")
 def test_a_replicas_hook_keeps_a_gradient_that_a_later_pass_leaves_alone(tmp_path):
     assert found("in_a_replica", 4, tmp_path) < 1e-6
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 import torch
-from open_bugs import given, is_open
+from open_bugs import given
 from ringsum.integrations import marks
 from ringsum.torch import Loader, Unsupported
 from test_loader import counting, steps_of
@@ -28,7 +28,6 @@ def follow(model, loader, **options):
     return Loader(model, loader, **own, **options)
 
 
-@is_open("a-batch-class-hides-another-order")
 def test_a_stream_of_objects_in_another_order_is_refused(wrap):
     model, stream = counting(wrap), Stream()
     batches = DataLoader(stream, 4, collate_fn=lambda items: Batch(torch.tensor(items)))
@@ -43,13 +42,11 @@ def test_a_stream_of_objects_in_another_order_is_refused(wrap):
     assert sorted(rest) == [*range(20, 40)]
 
 
-@is_open("a-batch-class-hides-another-order")
 def test_a_frameworks_digest_sees_the_tensors_in_an_objects_dict():
     one, other = (Batch({"ids": torch.arange(at, at + 4)}) for at in (0, 4))
     assert marks.digest(one) != marks.digest(other)
 
 
-@is_open("resume-at-rewinds-a-finite-stream")
 def test_resume_at_beyond_a_streams_first_epoch_finds_its_place_or_is_refused(wrap):
     loader = follow(model := counting(wrap), DataLoader(Stream(), 4))
     try:

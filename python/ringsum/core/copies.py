@@ -114,6 +114,8 @@ class ReplayGuard:
         self._handle, self._sums = handle, sums
         self._doubt = _OVERRIDES if is_unproven else None
         """The line for the log, while it is unknown which step the state is of."""
+        self.voids_gradient = False
+        """A copy is due or has come, and the caller has yet to be given an outcome since."""
         self._copied_at = handle.core.copied_at()
 
     def note_load(self, *, is_unproven: bool) -> None:
@@ -144,7 +146,9 @@ class ReplayGuard:
         if is_missed:
             logger.warning("%s: %s", name, self._doubt)
             # No call may come between these, or an interrupt would lose the step and fetch no copy.
-            core.unclaimed, self._sums.is_dropped = None, True
+            core.unclaimed, self._sums.is_dropped, self.voids_gradient = None, True, True
             core.reload()
+        elif not (step.members or is_copy) and core.behind():
+            return False  # An empty step shows nothing, and the state may be of one that follows.
         self._doubt = None
         return is_missed

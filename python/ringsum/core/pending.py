@@ -100,7 +100,7 @@ class Pending:
     def _hand_in(self) -> None:
         """Lets the step commit while the caller does other work. Only `finish` may follow."""
         with self._handle.call(self._token):
-            if self._handle.core.unclaimed is None:
+            if self._rounds.takes_gradient:
                 self._handle.core.hand_in(self._note)
 
     def _submit(self) -> None:

@@ -389,7 +389,7 @@ class Ring:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
             Error: An interrupted call has left half a copy in `state`. Call `catch_up` first.
         """
-        if self._state and self._state.is_half_written and not self._is_in_call:
+        if self._state and self._state.is_half_written and not self._state.is_finishing:
             raise Error(
                 f"{self.name} was interrupted while it loaded the job's model, so its own is half "
                 "overwritten and must not be saved; call catch_up() first, or restart it"

@@ -40,9 +40,14 @@ class Rounds:
         self._has_summed = False
         self.pulse = Pulse()
 
+    @property
+    def takes_gradient(self) -> bool:
+        """Not if an interrupted call has left an outcome, or a copy that its gradient predates."""
+        return self.handle.core.unclaimed is None and not self.replays.voids_gradient
+
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:
         with self.handle.call():
-            if self.handle.core.unclaimed is None:
+            if self.takes_gradient:
                 self._before_gradient()
                 self._await(partial(self.handle.core.allreduce, arrays, note))
             self._after_gradient(has_abstained=False)
@@ -59,7 +64,7 @@ class Rounds:
     ) -> Step:
         began = time.perf_counter()
         with self.handle.call(pending):
-            if self.handle.core.unclaimed is None:
+            if self.takes_gradient:
                 self._await(submit)
             self._after_gradient(has_abstained=is_empty)
         return self._hand_over(self._outcome(began, has_gradient=not abstains))
@@ -77,6 +82,7 @@ class Rounds:
                     if not self._await(self.replays.read_missed):
                         continue
                     if self.handle.core.unclaimed is None:
+                        self.replays.voids_gradient = False
                         self.copies.watch()
                         return
                 outcome: Step | BadInput = self._hand_over(self._outcome(began))
@@ -116,7 +122,8 @@ class Rounds:
         self.tensors.sums.begin()
 
     def _after_gradient(self, *, has_abstained: bool) -> None:
-        if self.replays.takes_a_copy(has_abstained=has_abstained):
+        self.replays.takes_a_copy(has_abstained=has_abstained)
+        if self.handle.core.unclaimed is None:
             # The call needs a step, and its gradient must not count.
             self.tensors.sums.begin()
             self.handle.core.begin()
@@ -140,7 +147,7 @@ class Rounds:
 
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
-        handle = self.handle
+        handle, self.replays.voids_gradient = self.handle, False
         if isinstance(outcome, Step):
             handle.core.unclaimed, handle.pending, self.last_outcome = None, None, outcome
             return outcome

@@ -70,7 +70,7 @@ class Access:
         self._prepared: Concatenation | None = None
         self.is_half_written = False
         """Part of another worker's state lies in the script's own buffers."""
-        self.has_loaded = False
+        self.has_loaded = self.is_finishing = False
         self.refusal: str | None = None
         """Why no other worker may be given this state, until a copy has replaced it."""
 
@@ -120,7 +120,11 @@ class Access:
     def finish(self) -> None:
         self._prepared = None
         self.has_loaded = True
-        self._state.loaded()
+        try:
+            self.is_finishing = True
+            self._state.loaded()
+        finally:
+            self.is_finishing = False
         self.is_half_written, self.refusal = False, None
 
     @staticmethod

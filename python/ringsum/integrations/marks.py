@@ -31,6 +31,8 @@ class Mark:
     """The generators as the mark was made, and how far the loader had read ahead by then."""
     digests: Sequence[int] = ()
     """Of the first batch, and of all that have counted."""
+    has_deep_digests: bool = False
+    """They cover the tensors in a batch object's dicts, which those of 0.3.0 do not."""
     seed: int | None = None
     """By which a release from before lockstep drew the order."""
     deals: Sequence[Sequence[int]] = ()
@@ -73,7 +75,9 @@ def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
     return replace(first.moved_to(first.batches), between=between, **states)
 
 
-def digest(item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5) -> int:
+def digest(
+    item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5, is_deep: bool = True
+) -> int:
     """Of a batch, or of the indices of one. It reads a GPU's tensor only if it `may_wait`."""
     if isinstance(item, torch.Tensor):
         if item.layout != torch.strided or item.is_nested or not (item.is_cpu or may_wait):
@@ -81,18 +85,18 @@ def digest(item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5
         item = item.reshape(-1)[:: item.numel() // _SAMPLED | 1].tolist()
     elif isinstance(item, np.ndarray) and item.dtype != object:
         item = item.flat[:: item.size // _SAMPLED | 1].tolist()
-    elif depth and (inner := _items_of(item)) is not None:
+    elif depth and (inner := _items_of(item, is_deep=is_deep)) is not None:
         item = inner[:: len(inner) // _SAMPLED | 1]
         if not all(type(each) is int for each in item):
             for each in item:
-                before = digest(each, before, may_wait=may_wait, depth=depth - 1)
+                before = digest(each, before, may_wait=may_wait, depth=depth - 1, is_deep=is_deep)
             return before
     elif not isinstance(item, int | float | str | np.generic):
         return before  # Its repr may hold an address.
     return zlib.crc32(repr(item).encode(), before)
 
 
-def _items_of(item: Any) -> Sequence[Any] | None:
+def _items_of(item: Any, *, is_deep: bool) -> Sequence[Any] | None:
     if isinstance(item, list | tuple | range):
         return item
     if isinstance(item, Mapping):
@@ -101,7 +105,9 @@ def _items_of(item: Any) -> Sequence[Any] | None:
         return [*item.ids]
     names = [*getattr(item, "__dict__", ()), *getattr(type(item), "__slots__", ())]
     # A batch of the script's own class may also hold a tokenizer, or its whole dataset.
-    values = (getattr(item, name, None) for name in names)
+    values = [getattr(item, name, None) for name in names]
+    small = [x for x in values if is_deep and isinstance(x, Mapping) and len(x) <= _SAMPLED]
+    values += [x for each in small for x in each.values() if isinstance(x, torch.Tensor)]
     return [
         x for x in values if isinstance(x, torch.Tensor | np.ndarray | list | tuple | str | int)
     ] or None

@@ -177,6 +177,7 @@ class Pass:
         self.opening: State = {}
         self.first: State = {}
         self._digests, self._draws = array("L"), 0
+        self._is_deep = start.has_deep_digests or not start.digests
 
     def mark(self, batches: int) -> Mark:
         generators, counted = self.passes.generators, batches * self.passes.unit
@@ -186,6 +187,7 @@ class Pass:
         is_known = 0 < counted <= len(self._digests)  # Not where rank 0 reads for all.
         digests = [self._digests[0], self._digests[counted - 1]] if is_known else []
         kept: dict[str, Any] = {"deals": self.start.deals, "early": self.start.early}
+        kept["has_deep_digests"] = self._is_deep
         return Mark(batches, None, opening, first, now, self._draws, digests, **kept)
 
     def draw(self, begin: Callable[[], Iterator[Any]]) -> Iterator[Any]:
@@ -214,7 +216,8 @@ class Pass:
                 generators.restore(held_generators(self.start.now))
             if item is _END:
                 return
-            self._digests.append(latest := digest(item, latest, may_wait=self._draws == 1))
+            latest = digest(item, latest, may_wait=self._draws == 1, is_deep=self._is_deep)
+            self._digests.append(latest)
             yield item
             item = next(items, _END)
 

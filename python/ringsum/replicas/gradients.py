@@ -177,8 +177,8 @@ class Gradients:
                 gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
             copy(self._averages[index][self._parts[index].block], private.local(gradient))
             averages[parameter] = gradient
-        for parameter in self._into.keys() - averages.keys():
-            self._into[parameter].zero_()  # Nobody has added to it, and it still has the old sum.
+        for unused in self._into.keys() - averages.keys():
+            self._into[unused].zero_()  # Nobody has added to it, and it still has the old sum.
         wait_for(self._summing.mark())
         return averages
 

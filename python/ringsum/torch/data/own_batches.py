@@ -13,20 +13,23 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 
 from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
 from ringsum.torch.data.other_orders import OtherOrders
 from ringsum.torch.data.other_ranks import MOST_COPIES, OtherRanks
 from ringsum.torch.data.prefetch import Turn
-from ringsum.torch.data.same_data import fixed_random_numbers
+from ringsum.torch.data.same_data import fixed_random_numbers, tensors_in
 from ringsum.torch.data.samplers import is_stream, order_of, seeded_part, set_order
 from ringsum.torch.errors import Unsupported
 
-_HAS_MORE, _IS_REORDERED = 1, 2
+_HAS_MORE, _IS_REORDERED, _ENDED_EARLIER = 1, 2, 4
 """A note's first byte. The rest is a checksum of the last batch that its worker has had."""
 _RESIZED, _RESEEDED = "other batches", "another seed"
 """In place of such a checksum."""
+_MARK_BYTES = 4
+_PLAIN = torch.Tensor, np.ndarray, np.generic, int, float, str, bytes, type(None)
 _REMEDY = "Have the order depend on set_epoch() alone"
 
 
@@ -127,6 +130,12 @@ class OwnBatches:
             raise Unsupported(
                 "the workers' samplers give other batches, so most would never be read. If each "
                 "gives its own rank's, as under DDP, give is_whole=False. Otherwise seed them alike"
+            )
+        if all(note[0] & _ENDED_EARLIER for note in notes):
+            raise Unsupported(
+                "the stream ends before the step that resume_at() was given, and has no len(), so "
+                "that step's epoch is unknown. Give the stream a __len__, or load the loader's "
+                "state_dict(), or call resume_at(0) to begin the data afresh"
             )
         going = [rank for rank, note in enumerate(notes) if note[0] & _HAS_MORE]
         self._done += self._stride
@@ -274,11 +283,13 @@ class OwnBatches:
         first = copy.deepcopy(ahead[0])
         self._check_order(first)
         batches, last = self._uncounted(chain(ahead, batches)), []
+        passed = 0
         for batch in islice(batches, start):
-            last = [batch]
+            last, passed = [batch], passed + 1
+        is_past_the_end = passed < start and self._total is None and not self._marks
         mark = self._mark(last[0]) if last else b""
         saved = self._marks[0 if self._is_whole else self._rank] if self._marks else mark.hex()
-        is_reordered = saved != mark.hex()
+        is_reordered = saved not in (mark.hex(), mark[:_MARK_BYTES].hex())  # 0.3.0 had no more.
         if saved == _RESIZED:
             self._refuse_another_size()
         elif is_reordered and saved != _RESEEDED:
@@ -290,7 +301,7 @@ class OwnBatches:
             taken, ahead = ahead[:count], ahead[count:]
             mark = self._mark(taken[-1]) if taken else mark
             flags = _HAS_MORE * bool(ahead) + _IS_REORDERED * (is_reordered and bool(taken))
-            yield taken, first, bytes([flags]) + mark
+            yield taken, first, bytes([flags + _ENDED_EARLIER * is_past_the_end]) + mark
 
     def _uncounted(self, batches: Iterator[Any]) -> Iterator[Any]:
         if not self._owed:
@@ -307,7 +318,10 @@ class OwnBatches:
     def _mark(self, batch: Any) -> bytes:
         if self.sampler is not None:
             batch = [getattr(sample, "id", sample) for sample in _samples_in(batch)]
-        return fingerprint.digest(batch).to_bytes(4, "little")
+        # A digest sees only the name of a batch's own class.
+        is_plain = all(isinstance(each, _PLAIN) for each in tree_leaves(batch))
+        parts = [batch] if is_plain or self.sampler is not None else [batch, tensors_in(batch)]
+        return b"".join(fingerprint.digest(it).to_bytes(_MARK_BYTES, "little") for it in parts)
 
 
 def _dealt_for(state: Mapping[str, Any]) -> int:

@@ -5,8 +5,8 @@
 //! the driver hands in no gradient to each round, at once, so nobody waits for it. If the driver
 //! loses patience and closes, what is left of the residual is written off.
 //!
-//! An evicted leaver first replays its way back in. If it cannot, a view lets it go from outside.
-//! Where that will not do, it fetches a copy as any worker would, and drops the model's part of it.
+//! A view lets an evicted leaver go from outside. Where that will not do, it comes back in as any
+//! worker would, and drops the model's part of a copy.
 
 use std::time::Duration;
 
@@ -15,7 +15,6 @@ use super::{Consensus, Phase};
 use crate::blocked::Blocked;
 use crate::decide::Proposal;
 use crate::message::Body;
-use crate::roll::Roll;
 use crate::view::{Reason, ResidualVersion, View};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -218,14 +217,6 @@ impl Consensus {
         self.leaving == Leaving::Relays && !self.position.is_flush() && has_no_heirs
     }
 
-    /// For the member that completes a roll. If all are leaving, they need no count to know that
-    /// nobody could inherit.
-    pub fn close_roll(&self, roll: &mut Roll) {
-        if !roll.has_stayer && !self.position.is_flush() {
-            *if self.owed.is_way_out { &mut roll.asks_owed } else { &mut roll.asks_flush } = true;
-        }
-    }
-
     /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay
     /// until one of its members shows that it has entered too.
     pub(super) fn begin_farewell(&mut self, now: Duration) {
@@ -252,7 +243,7 @@ impl Consensus {
         self.ask_whether_job_is_over(now);
         self.end_stay(now);
         self.cast_withheld_vote(now);
-        if self.is_needed() || self.may_be_the_last() {
+        if self.is_needed() || self.must_be_counted() {
             return;
         }
         // A view may have been written before its writer heard that we step out.

@@ -15,7 +15,7 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `gathering` (collectives), `handing` (leavers' residuals),
+//! transfer), `gathering` (collectives), `handing` (leavers' residuals), `loading` (checkpoints),
 //! `inquiry` (a slow link), `watchdog` (work that hangs) and
 //! `watch` (the log). `events` is what a driver may tell them and ask.
 
@@ -27,6 +27,7 @@ mod gathering;
 mod handing;
 mod inquiry;
 mod job;
+mod loading;
 mod output;
 mod settling;
 mod snapshots;
@@ -45,15 +46,17 @@ pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn};
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
 use self::exchange::{Membership, Ready, Reduction};
+use self::handing::Departure;
 use self::inquiry::Inquiry;
 pub use self::inquiry::Rates;
 pub use self::job::{ChunkJob, Done};
+use self::loading::{IgnoredLoad, heeds_ignored_load, make_due_load};
 use self::output::Outbox;
 pub use self::output::{Level, Milestone, Output, Record};
 use self::settling::Settling;
 pub use self::settling::{Settle, Settled};
 use self::snapshots::Snapshots;
-use self::watch::Watch;
+use self::watch::{DROPPED, Watch};
 use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
@@ -74,7 +77,7 @@ use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::{Context, Transfer};
-use crate::view::{Peer, Position, Reason, ResidualVersion, RingId, Split, View, WriteOff};
+use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 use crate::work::Stopwatch;
 
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
@@ -118,8 +121,8 @@ pub struct Worker<B: Backend> {
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     copied_at: Option<u64>,
-    /// Where a restart's load was ignored, and whether its checkpoint was exact.
-    ignored_load: Option<(Position, bool)>,
+    ignored_load: Option<IgnoredLoad>,
+    departure: Option<Departure>,
     /// Why we cannot go on. It is never cleared.
     failure: Option<Error>,
 }
@@ -180,6 +183,7 @@ impl<B: Backend> Worker<B> {
             advanced: now,
             caught_up_in: None,
             ignored_load: None,
+            departure: None,
             copied_at: consensus.rank().is_none().then_some(view.start.round),
             failure: None,
             settings,
@@ -288,6 +292,7 @@ impl<B: Backend> Worker<B> {
 
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
         if self.settling.is_done() && !self.watchdog.has_work_out() && !self.awaits_parts() {
+            make_due_load(self)?;
             // A gradient from a model that is about to be replaced must not leave.
             let is_usable = !self.catch_up.needs_snapshot() && !self.consensus.awaits_heirs();
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
@@ -332,7 +337,7 @@ impl<B: Backend> Worker<B> {
                     self.link_failed(peer, Fault::Silent, now);
                 }
                 Asked::Disconnect(peer) => self.outbox.push(Output::Disconnect(peer)),
-                Asked::ReadStore => self.outbox.push(Output::ReadStore),
+                Asked::ReadStore { tests } => self.outbox.push(Output::ReadStore { tests }),
                 Asked::SwapStore { version, view } => {
                     self.outbox.push(Output::SwapStore { version, view });
                 }
@@ -342,6 +347,7 @@ impl<B: Backend> Worker<B> {
                     let step = self.consensus.position().step;
                     self.outbox.push(Output::Reached(Milestone::Hung, step));
                 }
+                Asked::StaleCopy if heeds_ignored_load(self) => {}
                 Asked::StaleCopy => {
                     self.delivery.submission = None;
                     self.consensus.withdraw(false, now);
@@ -522,7 +528,7 @@ impl<B: Backend> Worker<B> {
                 droppers.into_iter().filter_map(|rank| names.get(usize::from(rank))).cloned()
             {
                 let ring = view.ring.number;
-                self.watch.list_damage(worker.clone(), at.step, ring, &mut self.outbox);
+                self.watch.list_damage(worker.clone(), (at.step, ring), DROPPED, &mut self.outbox);
                 self.consensus.propose(Proposal::Damaged { worker, ring, step: Some(at.step) });
             }
             if let Some(ring) = self.backend.read().loss() {

@@ -60,7 +60,7 @@ class Trial(RingFleet):
             is_stopped = (
                 self.seen.phase in (FAILING, GATHERING) or self.seen.identity != before.identity
             )
-            is_whole = all(it.lives for it in members)
+            is_whole = all(it.lives and it.ring for it in members)
             assert not (is_stopped and is_whole), "a healthy ring is ended"
             seats = {it.host.name for it in members} - {seat.agent for seat in self.seen.seats}
             assert not (seats and is_whole), "a host that steps has lost its seat"

@@ -89,6 +89,14 @@ def test_the_word_that_all_hosts_are_gone_ends_the_wait_for_them(rings, monkeypa
     assert rings.training == ["n4", "n5"]
 
 
+def test_spares_that_have_put_the_roster_back_restart_its_launch_and_begin_no_new_one(rings):
+    lost = rings.train(2, 2)[:2]
+    rings.values, rings.view, rings.is_doubted = {}, None, True
+    kill(lost)
+    assert rings.until(lambda: rings.training == ["n2", "n3"], REPLACE_AFTER + 100)
+    assert [worker.told["RINGSUM_RESTART_COUNT"] for worker in rings.stepping] == ["1", "1"]
+
+
 @pytest.mark.parametrize("newcomers", [1, 2])
 def test_a_free_place_does_not_keep_a_stuck_ring_from_its_restart(rings, newcomers):
     _, *lost, drained = rings.train(4)

@@ -243,6 +243,8 @@ class _Decision:
         seated = {seat.agent for seat in roster.seats} & reports.keys()
         if not roster.size or seated & self.present:
             return False
+        if roster.silent and not seated:
+            return False  # The store has lost their reports, and one of these has put this back.
         last_heard = max((reports[agent].roll for agent in seated), default=roster.roll_of_the_stop)
         return all(report.first_roll >= last_heard for report in own)
 

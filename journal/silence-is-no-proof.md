@@ -7,7 +7,7 @@ And a launch succeeded whenever no failure was on record, so it did [without a s
 
 ## The rules
 
-**A ring needs the store to go on without any of its members.** So one member that has stopped is proof that a cut-off ring has. `_may_step_unseen` in `launch/rules.py` looks for such a member in the stored view, and [the guide](../docs/launcher.md#silent-hosts) lists what counts. Until it finds one, no generation stops or starts, no other launch takes over, and no silent seat is given away unless the ring itself says that it goes on without that seat.
+**A ring needs the store to go on without any of its members.** So one member that has stopped is proof that a cut-off ring has. `launch/silence.py` looks for such a member in the stored view, and [the guide](../docs/launcher.md#silent-hosts) lists what counts. Until it finds one, no generation stops or starts, no other launch takes over, and no silent seat is given away unless the ring itself says that it goes on without that seat.
 A stuck member may step again when a cut heals. But its agent answers, and kills it before the next generation starts.
 
 **A generation keeps all its seats.** A killed rank is excused only if its generation has had a ring, and an empty seat 0 is always owed.
@@ -33,9 +33,10 @@ The roster's format has not changed.
 | Most die outside lockstep, while the store is empty or doubted, and not all come back | about 60 s | 600 s, or until `ringsum hosts --gone` |
 
 An etcd that serves no metrics is always doubted. An agent counts the 600 s from when it first saw the silence, so one that arrives late waits longer.
+It counts the agents' silence, and not the ring's. A ring that renews its lease while none of its agents can answer, as when they are frozen and the spares cannot reach it, is replaced then, and stops when it next reads the store.
 
 ## The check
 
 `tests/launch/test_rules_across_cuts.py` runs the real agents against a plain model of rings, leases and one cut. It draws cuts, deaths, reboots, drains, resizes, wiped stores, spares and exit codes.
 At 02a09384, 38 of its first 100 seeds failed: 15 ended a healthy ring, 8 took a stepping host's seat, 9 succeeded without a step, and 6 stood still.
-It also found that [new hosts on an empty store](bugs/new-hosts-on-an-empty-store.md) can still end a healthy ring. So it keeps one agent that knows the roster on the store's side when it wipes the store.
+It also found that [new hosts on an empty store](bugs/new-hosts-on-an-empty-store.md) can still end a healthy ring. It passes with 1,000 hosts, and at 1,260 seeds of 2 to 8 hosts, two of which first showed [another bug](bugs/old-spares-take-their-launch-for-abandoned.md). It keeps one agent that knows the roster on the store's side when it wipes the store.

@@ -50,6 +50,7 @@ from ringsum.launch.roster import (
     Terms,
     host_of,
 )
+from ringsum.launch.silence import lacks_proof_of_an_end
 
 FORGIVES_AFTER_SECONDS = 3600.0
 """A run that lasts so long is in no crash loop."""
@@ -194,45 +195,11 @@ class _Decision:
 
     @cached_property
     def _may_step_unseen(self) -> bool:
-        """Whether silent agents' workers may be stepping, on the other side of a cut.
-
-        A ring needs the store to go on without any of its members. So it has stopped once one
-        member has, or else when its lease has run out.
-        """
         roster, sight = self.roster, self.sight
-        if not (silent := self._unaccounted()) or roster.has_paused or roster.has_a_result:
-            return False
-        if (members := sight.members()) is None:
-            if roster.last_formed != roster.generation and not self._have_any_joined():
-                return False
-            # In lockstep all are members. Otherwise the others may all have been evicted.
-            members = {host_of(seat.agent) for seat in roster.seats} if roster.is_whole else silent
         seated = {seat.agent: self._report(seat) for seat in roster.seats if seat.agent}
-        if 2 * sum(bool(report.leaves) for report in seated.values()) > len(seated):
-            return False  # As a scheduler ends a job: by SIGTERM to all, and then by SIGKILL.
-        stepping = {
-            host_of(agent)
-            for agent, report in seated.items()
-            if report.is_in_a_ring and not report.is_stuck and agent in self.present
-        }
-        heard = {*map(host_of, self.present | {*seated})} - silent
-        if members <= heard or members & (heard - stepping):
+        if not lacks_proof_of_an_end(roster, self.reports, seated, sight.members):
             return False
         return sight.since_silence <= self.terms.replace_after or sight.stepping() != set()
-
-    def _unaccounted(self) -> set[str]:
-        """The hosts of silent seats, but for those that have had another agent since."""
-        if not (silent := [it.agent for it in self.roster.seats if self._is_silent(it)]):
-            return set()
-        here = {(host_of(it), self.reports[it].ip) for it in self.present & self.reports.keys()}
-        names = {host for host, _ in here}
-
-        def is_back(agent: str) -> bool:
-            """Another machine under the old name proves nothing."""
-            last = self.reports.get(agent)  # The store may have lost it.
-            return (host_of(agent), last.ip) in here if last else host_of(agent) in names
-
-        return {host_of(agent) for agent in silent if not is_back(agent)}
 
     def _have_any_joined(self) -> bool:
         return any(self._report(seat).has_joined for seat in self.roster.seats)

@@ -12,7 +12,7 @@ A stuck member may step again when a cut heals. But its agent answers, and kills
 
 **A generation keeps all its seats.** A killed rank is excused only if its generation has had a ring, and an empty seat 0 is always owed.
 
-The roster's format has not changed.
+The roster's format has not changed. A report's place that 0.3.0 used for a flag now has the ring's name.
 
 | other evidence | why not |
 |---|---|

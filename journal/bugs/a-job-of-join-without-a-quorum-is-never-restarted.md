@@ -8,7 +8,7 @@
 
 **Cause.** Only the PyTorch layer told the launcher that its ring was stuck.
 
-**Fix.** `Rounds` does, for every ring. It says so when the script calls again, so a `Job`'s survivors still save first.
+**Fix.** `Rounds` does, for every ring. It says so when the script calls again, so a `Job`'s survivors still save first. [When it does not say so](a-restart-ends-a-ring-of-join-that-could-go-on.md) matters too.
 
 **Cost.** None.
 

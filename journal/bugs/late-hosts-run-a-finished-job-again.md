@@ -8,7 +8,7 @@
 
 **Cause.** A newcomer's `RINGSUM_WORKERS` is the size with which the generation began, so the newcomers of a fleet that has doubled are a whole rendezvous. That refuses only a start that has itself finished the job. It asks `was_closed_by` only before a short start. The agents dismiss only workers that still wait for a ring.
 
-**Fix.** An agent tells a worker that it seats in a running generation so. Such a worker of `join` founds no run once its own generation has finished the job. It waits, and is dismissed as one late host is. A `Job` goes by its folder.
+**Fix.** An agent tells a worker that it seats in a running generation so. Such a worker of `join` founds no run once its own generation has finished the job. It waits, and is dismissed as one late host is. A `Job` goes by its folder. With `rejoin=True`, which asks that a finished job be run again, latecomers still do.
 
 **Cost.** None.
 

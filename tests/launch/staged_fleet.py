@@ -230,7 +230,7 @@ def staged(fleet, monkeypatch, worker=Worker, seed=0):
     monkeypatch.setattr(agent, "MeetingPlace", lambda board: place)
     monkeypatch.setattr(agent, "Process", worker)
     monkeypatch.setattr(agent, "_TICK_SECONDS", 1)
-    monkeypatch.setattr(reporting, "_open_rings", set())
+    monkeypatch.setattr(reporting, "_open_rings", type(reporting._open_rings)())
     monkeypatch.setattr(roster, "secrets", names)
     monkeypatch.setattr(delegate, "random", dice)
     monkeypatch.setattr(delegate.Delegate, "_serve", lambda _: None)

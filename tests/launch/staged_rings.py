@@ -84,6 +84,7 @@ class Script(Worker):
             if fleet.has_ended(job):
                 return 0
             yield
+        self.report("open", job="elsewhere" if fleet.has_its_own_store else fleet.name)
         self.report("formed")
         while not (ring := self.ring).end:
             is_stepping = ring.stepping_since is not None and self in fleet.members_of(ring)
@@ -103,19 +104,25 @@ class Script(Worker):
 class Observer:
     """What one host can see of the rings."""
 
-    def __init__(self, host):
-        self.host, self.fleet = host, host.fleet
+    def __init__(self, host, job, _secret):
+        self.host, self.fleet, self.job = host, host.fleet, job
 
     def last_ring(self):
         self.host.store.read("")
+        if self.job != self.fleet.name:
+            has_an_earlier_job = not (self.fleet.has_its_own_store or self.fleet.is_doubted)
+            return (0, 0, []) if has_an_earlier_job else None
         if (ring := self.fleet.view) and not self.fleet.is_doubted:
-            hosts = [] if ring.end in ("finished", "paused") else ring.members
-            return 0, ring.generation, [host_of(it.host.name) for it in hosts]
+            members = [] if ring.end in ("finished", "paused") else ring.members
+            domain = self.fleet.domain
+            return 0, ring.generation, [(it.name, host_of(it.host.name) + domain) for it in members]
         return None
 
     def look(self):
         self.host.store.read("")
         ring, status = self.fleet.view, {"ring": None, "metrics": None}
+        if self.job != self.fleet.name:
+            return json.dumps(status)
         if ring and any(it.ring is ring and it.lives and not it.host.is_cut for it in ring.members):
             status["ring"] = {"members": [{"name": it.name} for it in ring.members]}
             status["metrics"] = {"blocked": ring.stepping_since is None, "recent": []}
@@ -135,13 +142,15 @@ class Link(Store):
 class RingFleet(StagedFleet):
     pace = 1
     """The seconds of a tick."""
+    domain = ""
+    """What a script adds to its host's name."""
 
     def __init__(self, folder, dice, kind, jobs=1):
         super().__init__(folder)
         self.dice, self.kind, self.jobs, self.exits_at_once = dice, kind, jobs, None
         self.rings, self.view, self.is_doubted = [], None, False
         self.finished, self.may_finish, self.parts = 0, False, set()
-        self._members = {}
+        self._members, self.name, self.has_its_own_store = {}, "train", False
 
     def stage(self, monkeypatch, seed=0):
         real = {name: vars(delegate.Delegate).get(name) for name in ("_stepping", "_members")}
@@ -151,6 +160,7 @@ class RingFleet(StagedFleet):
         at_once = lambda target, **_: SimpleNamespace(start=target)  # noqa: E731
         threads = SimpleNamespace(Thread=at_once, Event=threading.Event)
         monkeypatch.setattr(delegate, "threading", threads)
+        monkeypatch.setattr(delegate, "_core", SimpleNamespace(Observer=Observer))
         return self
 
     def train(self, hosts, spares=0, restarts=3):
@@ -172,7 +182,8 @@ class RingFleet(StagedFleet):
         self.hosts[f"{name} {len(self.hosts)}"] = host = Host(self, name, self.terms)
         host.is_cut, host.store = False, Link(host)
         host.agent._meeting = SimpleNamespace(address=f"{ip or name}:1", variables=lambda _: {})
-        host.delegate._board._store, host.delegate._observer = host.store, lambda: Observer(host)
+        board = host.delegate._board
+        board._store, board.url = host.store, host
         return host
 
     def has_ended(self, job):

@@ -40,7 +40,7 @@ def leave_when_asked(fleet):
     return waves
 
 
-def test_a_job_shrinks_in_waves_of_under_half_and_grows_again_with_no_restart(fleet):
+def test_a_job_shrinks_in_waves_and_grows_again_with_no_restart_before_its_end(fleet):
     fleet.start("abcdefgh")
     assert fleet.command(commands.resize, 2)[0] == 0
     assert leave_when_asked(fleet) == [(3, 8), (2, 5), (1, 3)]

@@ -9,7 +9,7 @@ import pytest
 import yaml
 from open_bugs import given
 from ringsum.core.errors import LOST
-from ringsum.core.reporting import Pulse
+from ringsum.tools.cli import hosts as commands
 from staged_fleet import fleet  # noqa: F401
 
 BATCH_SCRIPT = Path(__file__).parents[2] / "examples/fleet/job.sbatch"
@@ -57,7 +57,8 @@ def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warnin
 
 
 @pytest.mark.parametrize(
-    ("code", "steps_for", "has_quit"), [(1, 0, True), (-signal.SIGKILL, 0, False), (1, 20, False)]
+    ("code", "steps_for", "has_quit"),
+    [(1, 0, True), (255, 0, True), (-signal.SIGKILL, 0, False), (1, 20, False)],
 )
 def test_a_worker_has_not_quit_on_a_warning_if_it_was_killed_or_had_gone_on(
     fleet, code, steps_for, has_quit
@@ -67,12 +68,22 @@ def test_a_worker_has_not_quit_on_a_warning_if_it_was_killed_or_had_gone_on(
     worker.warn, worker.handles = lambda _: True, lambda _: True
     host.agent.warn(signal.SIGUSR1)
     fleet.wait(steps_for)
-    worker.call(Pulse().note_a_step)
+    worker.report(f"stepped-{worker.name}")
     for word in host.directory.glob("stepped-*"):
         os.utime(word, (fleet.now, fleet.now))
     worker.exit(code)
     fleet.wait(20)
     assert (worker.starts, fleet.roster.phase == "running") == (2 - has_quit, not has_quit)
+
+
+def test_a_resize_soon_after_a_warning_that_was_ignored_does_not_end_the_launch(fleet):
+    for host in fleet.start("abcd"):
+        host.agent.warn(signal.SIGUSR1)
+    *_, last = fleet.stepping
+    last.ask_to_stop = lambda: last.exit(128 + signal.SIGTERM)
+    fleet.command(commands.resize, 3)
+    fleet.wait(30)
+    assert (fleet.training, fleet.roster.phase) == ([*"abc"], "running")
 
 
 def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):

@@ -27,6 +27,7 @@ class Trial(RingFleet):
         super().__init__(folder, dice, kind, dice.choice([1, 2]) if kind == "job" else 1)
         self.wanted, per_host = size, dice.choice([1, 1, 2]) if size < 100 else 1
         self.terms = Terms(size, (size + 1) // 2, per_host, 99, 20, 10, Claim())
+        self.name = "job" if size % 2 else "a name of the script's own"
         self.pace, self.seen, self.is_owed_a_host = 1 + (size > 500), None, False
 
     def run(self):

@@ -1,15 +1,18 @@
 """Agents take no silence for a ring's end, and act as soon as they have proof of one."""
 
+import math
 import signal
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
 import ringsum
-from hosts import hosts  # noqa: F401
+from hosts import SCRIPT, hosts  # noqa: F401
 from open_bugs import given, is_open
 from ringsum import _core
 from ringsum.core import reporting
+from ringsum.core.pulse import Pulse
 from ringsum.lab import StoreKind, Topology
 from ringsum.launch.roster import RUNNING
 from ringsum.tools.cli import hosts as commands
@@ -76,11 +79,40 @@ def test_once_all_hosts_have_died_only_a_rebooted_one_spares_the_others_the_leas
     assert rings.until(lambda: len(rings.stepping) == 3, 150)
 
 
-@each_kind
-def test_the_word_that_all_hosts_are_gone_ends_the_wait_for_them(rings, monkeypatch):
+@pytest.fixture
+def nobody_answers(monkeypatch):
     native = SimpleNamespace(say_gone=lambda *_: (False, "no member would be left to go on"))
     observer = SimpleNamespace(native=native, look=lambda: SimpleNamespace(metrics=None))
     monkeypatch.setattr(Target, "observer", lambda *_: observer)
+
+
+def test_that_word_lets_a_new_launch_start_though_it_has_no_restarts(rings, nobody_answers):
+    kill(rings.train(2, restarts=0))
+    rings.arrive(2)
+    rings.wait(60)
+    assert rings.command(commands.hosts, gone="n[0-1]")[0] == 0
+    rings.wait(30)
+    assert (rings.training, rings.roster.generation) == (["n2", "n3"], 1)
+
+
+@pytest.mark.parametrize(("has_its_own_store", "seconds"), [(False, 40), (True, 130)])
+def test_a_spare_replaces_a_dead_host_of_a_ring_that_its_script_has_named(
+    rings, has_its_own_store, seconds
+):
+    rings.has_its_own_store = has_its_own_store
+    kill(rings.train(3, 1)[2:3])
+    rings.wait(seconds)
+    assert (rings.training, rings.roster.generation) == (["n0", "n1", "n3"], 0)
+
+
+def test_a_stuck_ring_is_restarted_though_its_script_names_its_hosts_itself(rings):
+    rings.domain = ".example"
+    kill(rings.train(3, 2)[1:3])
+    assert rings.until(lambda: rings.training == ["n0", "n3", "n4"], 90)
+
+
+@each_kind
+def test_the_word_that_all_hosts_are_gone_ends_the_wait_for_them(rings, nobody_answers):
     kill(rings.train(4, 2)[:4])
     rings.wait(60)
     assert rings.command(commands.hosts, gone="n4")[0] == 1
@@ -148,7 +180,7 @@ def test_the_store_names_a_rings_hosts_until_a_member_has_ended_on_this_machine(
     found = job.each("ab", lambda it: job.join(it, workers=2, host=it.upper(), generation=3))
     job.step(found)
     launch, generation, names = until(observer.last_ring)
-    assert (generation, sorted(names)) == (3, ["A", "B"])
+    assert (generation, sorted(names)) == (3, [("a", "A"), ("b", "B")])
     for ring in found:
         crash(ring)
     assert until(lambda: observer.last_ring() == (launch, 3, []))
@@ -175,7 +207,24 @@ def test_a_worker_of_join_says_when_its_ring_is_stuck_and_when_it_is_no_longer(
     until(lambda: step(first) or joining.done())
     monkeypatch.setenv(reporting.WORKER, "w0")
     job.each([first, joining.result()], lambda ring: until(lambda: step(ring)))
-    assert not word.exists()
+    assert not word.exists() and (tmp_path / f"{reporting.STEPPED}w0").exists()
+
+
+@pytest.mark.parametrize("event", ["a newcomer copies", "the script gives up", "it closes"])
+def test_a_worker_is_stuck_only_while_it_calls_in_vain(tmp_path, monkeypatch, event):
+    monkeypatch.setenv(reporting.REPORTS, str(tmp_path))
+    monkeypatch.setenv(reporting.WORKER, "w0")
+    handle = mock.Mock()
+    handle.core.seconds_since_transfer.return_value = math.inf
+    handle.core.fewest_workers.return_value = 3
+    (pulse := Pulse(handle)).has_waited_in_vain = True
+    pulse.note_a_call()
+    word = tmp_path / f"{reporting.STUCK}w0"
+    assert word.stat().st_size == 3
+    if event == "a newcomer copies":
+        handle.core.seconds_since_transfer.return_value = 0
+    handle.is_in_call, handle.seat = event != "the script gives up", event != "it closes"
+    until(lambda: not word.exists())
 
 
 @needs_root
@@ -194,7 +243,8 @@ def test_a_worker_of_join_says_when_its_ring_is_stuck_and_when_it_is_no_longer(
 )
 def test_real_spares_leave_a_ring_alone_that_is_cut_off_with_its_agents(hosts, kind):
     rack, spares = ["w0", "w1", "w2"], ["w3", "w4"]
-    hosts.run(kind, "--hosts=3").start_with_spares(rack, spares)
+    script = SCRIPT.replace("**options)", '**options, job="a name of its own")')
+    hosts.run(kind, "--hosts=3", script=script).start_with_spares(rack, spares)
     pids = [hosts.seen(name)["pid"] for name in rack]
     hosts.lab.network.cut(rack, [*spares, *hosts.lab.store.members])
     roll = until(lambda: len((roster := hosts.roster()).silent) == 3 and roster.roll)

@@ -146,6 +146,21 @@ def test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait(fleet):
     assert (fleet.roster.generation, fleet.training) == (1, [*"ab"])
 
 
+def test_a_ring_that_needs_all_its_workers_waits_for_a_replacement_and_is_not_restarted(fleet):
+    fleet.start("abc")
+    *staying, leaving = fleet.stepping
+    leaving.ask_to_stop = lambda: leaving.exit(143)
+    for worker in staying:
+        worker.hangs = True
+        worker.report("stuck", holds=True, needs=3)
+    fleet.drain(leaving.host)
+    fleet.wait(100)
+    fleet.add("d")
+    fleet.wait(10)
+    assert (fleet.roster.generation, fleet.training) == (0, ["d"])
+    assert all(worker.running for worker in staying)
+
+
 def test_a_spare_that_was_killed_leaves_the_list(fleet):
     *_, spare = fleet.start("ab", "c")
     spare.is_silent = True

@@ -23,7 +23,7 @@ def test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret(tmp
 
 def test_another_ring_stands_in_for_the_launchers_name_only_if_none_has_that(tmp_path, monkeypatch):
     monkeypatch.setattr(scratch, "folders", lambda: [tmp_path])
-    monkeypatch.setattr(reporting, "_open_rings", set())
+    monkeypatch.setattr(reporting, "_open_rings", {})
     monkeypatch.setenv(reporting.REPORTS, str(tmp_path))
     local_jobs.publish(tmp_path, dict.fromkeys(local_jobs.VARIABLES, "speech"))
     for ring, found in ("tune", "tune"), ("speech", "speech"), ("scores", "speech"):

@@ -13,6 +13,9 @@ use tokio::time::timeout;
 use crate::config::{invalid, seconds};
 use crate::fork::Threaded;
 
+/// Its launch's id and generation, and its members' names and hosts.
+type LastRing = (u64, u64, Vec<(String, String)>);
+
 #[pyclass(frozen)]
 pub struct Observer {
     observer: Threaded<ringsum::Observer>,
@@ -42,10 +45,12 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.last_loss())).map_err(to_python)
     }
 
-    /// Its launch's id and generation, and its hosts.
-    fn last_ring(&self, py: Python<'_>) -> PyResult<Option<(u64, u64, Vec<String>)>> {
+    fn last_ring(&self, py: Python<'_>) -> PyResult<Option<LastRing>> {
         let ring = py.detach(|| self.runtime.block_on(self.observer.last_ring()));
-        Ok(ring.map_err(to_python)?.map(|(launch, hosts)| (launch.id, launch.generation, hosts)))
+        Ok(ring.map_err(to_python)?.map(|(launch, members)| {
+            let members = members.into_iter().map(|it| (it.name, it.host));
+            (launch.id, launch.generation, members.collect())
+        }))
     }
 
     #[staticmethod]

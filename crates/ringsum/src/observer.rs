@@ -96,10 +96,10 @@ impl Observer {
         Ok(ended.map(|(view, loss)| (view.launch.generation, view.quorum.workers, loss.workers)))
     }
 
-    /// The stored ring's launch, and its members' hosts. There are no hosts if a member has ended
+    /// The stored ring's launch, and its members. There are none if a member has ended
     /// for certain, since that ring then commits nothing more without the store. `None` if the
     /// store has no view that it can vouch for.
-    pub async fn last_ring(&self) -> Result<Option<(Launch, Vec<String>)>, StoreError> {
+    pub async fn last_ring(&self) -> Result<Option<(Launch, Vec<Peer>)>, StoreError> {
         let (stored, note) = (self.registry.inspect_view().await?, self.registry.note().await?);
         let Some(view) = stored.view.filter(|_| !stored.may_be_rolled_back) else {
             return Ok(None);
@@ -113,8 +113,7 @@ impl Observer {
         let members = view.members.iter().map(|member| &member.worker);
         let is_lost = note.run == view.run && note.loss.is_some();
         let is_broken = is_lost || members.clone().any(has_ended);
-        let hosts = members.filter(|_| !is_broken).map(|it| it.host.clone());
-        Ok(Some((view.launch, hosts.collect())))
+        Ok(Some((view.launch, members.filter(|_| !is_broken).cloned().collect())))
     }
 
     /// How long the environment has new workers wait for a silent run.

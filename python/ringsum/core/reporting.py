@@ -2,7 +2,6 @@
 
 import os
 import sys
-import time
 import zlib
 from contextlib import suppress
 from pathlib import Path
@@ -25,8 +24,7 @@ FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
 FAILED, JOINING, CLOSED, PASSED = "failed-", "joining-", "closed-", "passed-"
 STEPPED = "stepped-"
 
-_PULSE_SECONDS = 1.0
-_open_rings: set[int] = set()
+_open_rings: dict[int, str] = {}
 
 
 def report_joining() -> None:
@@ -47,8 +45,8 @@ def report_formed() -> None:
 
 
 def report_open(job: str, ring: int = 0) -> None:
-    """Lets the operator's commands find a job that its script has named."""
-    _open_rings.add(ring)
+    """Lets agents and the operator's commands find a job that its script has named."""
+    _open_rings[ring] = job
     if folder := os.environ.get(REPORTS):
         with suppress(OSError), Path(folder, JOB).open("a") as file:
             file.write(f"{job}\n")
@@ -56,37 +54,20 @@ def report_open(job: str, ring: int = 0) -> None:
 
 def report_closed(ring: int = 0) -> None:
     """Tells `ringsum run` once this worker is out of all its rings on purpose."""
-    _open_rings.discard(ring)
+    if _open_rings.pop(ring, None) and _open_rings:
+        report_open(_open_rings[outer := [*_open_rings][-1]], outer)  # That is the latest again.
     with suppress(OSError):
         report(f"{CLOSED}{os.environ.get(WORKER)}", holds=not _open_rings)
 
 
-def report_stuck(*, holds: bool) -> None:
-    """Tells `ringsum run` whether this worker waits for a ring: to join one, or for the next."""
-    report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
+def report_stuck(*, holds: bool, needs: int = 0) -> None:
+    """Tells `ringsum run` whether this worker waits for a ring: to join one, or for the next.
 
-
-class Pulse:
-    """Tells `ringsum run` whether a ring gives this worker steps."""
-
-    def __init__(self) -> None:
-        self.has_waited_in_vain = self._is_stuck = False
-        self._due_at = 0.0
-
-    def note_a_call(self) -> None:
-        """Only now is it stuck. A launcher may then end it, and a `Job` first saves what it has."""
-        if self._is_stuck != self.has_waited_in_vain:
-            with suppress(OSError):
-                report_stuck(holds=self.has_waited_in_vain)
-            self._is_stuck = self.has_waited_in_vain
-
-    def note_a_step(self) -> None:
-        self.has_waited_in_vain = False
-        self.note_a_call()
-        if (now := time.monotonic()) >= self._due_at and (folder := os.environ.get(REPORTS)):
-            self._due_at = now + _PULSE_SECONDS
-            with suppress(OSError):
-                Path(folder, f"{STEPPED}{os.environ.get(WORKER)}").touch()
+    The file's length is how many workers any ring of its script `needs`.
+    """
+    report(word := f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
+    if needs and (folder := os.environ.get(REPORTS)):
+        os.truncate(Path(folder, word), needs)
 
 
 def report_failure(error: BaseException | None) -> None:

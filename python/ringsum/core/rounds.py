@@ -16,7 +16,7 @@ from ringsum.core.copies import CopyGuard, ReplayGuard
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StepAborted
 from ringsum.core.handle import Handle
 from ringsum.core.outcomes import Outcomes
-from ringsum.core.reporting import Pulse
+from ringsum.core.pulse import Pulse
 from ringsum.core.state import Access
 from ringsum.core.step import Array, Step
 from ringsum.core.tensors import Tensors
@@ -38,7 +38,7 @@ class Rounds:
         self.unseen = Unseen(handle)
         self._outcomes = Outcomes(handle.name, tensors, self.unseen)
         self._has_summed = False
-        self.pulse = Pulse()
+        self.pulse = Pulse(handle)
 
     @property
     def takes_gradient(self) -> bool:

@@ -226,6 +226,10 @@ class Agent:
         """In ticks, so that a pause of this host does not count. No ring forms without a store."""
         has_a_store = time.monotonic() - delegate.heard_at < self._terms.lost_after
         is_stuck = has_a_store and not delegate.trouble and self._crew and self._crew.is_stuck
+        if is_stuck and self._crew and (roster := delegate.roster):
+            # With fewer than its `min_workers` no restart could run, and a newcomer may mend it.
+            seated = {seat.agent for seat in roster.seats}.intersection(roster.present)
+            is_stuck = len(seated) * roster.per_host >= self._crew.progress.workers_needed
         self._stuck_ticks = self._stuck_ticks + 1 if is_stuck else 0
         if not has_a_store:  # The roster may be out of date.
             self._idle_since = {}
@@ -324,6 +328,7 @@ class Agent:
             stage=crew.progress.stage,
             opened=crew.progress.opened,
             has_finishers=bool(crew.progress.finishers),
+            job=crew.progress.job,
             is_ailing=not crew.is_done and bool(crew.failure or self._hung(self._grace)),
             is_stuck=is_stuck,
             has_a_newcomer=is_stuck and crew.has_a_newcomer,

@@ -267,10 +267,13 @@ class Crew:
 
     def _heeds_a_warning(self, failed: Process) -> bool:
         """Not if the warning never came to it, another signal has killed it, or it had gone on."""
-        if time.monotonic() >= self._warned_until:
+        if time.monotonic() >= self._warned_until or failed in self._signalled:
             return False
-        if (code := _as_a_shell_gives(failed.returncode or 0)) > 128:
-            return code - 128 in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM)
+        number = _as_a_shell_gives(failed.returncode or 0) - 128
+        if number in (signal.SIGUSR1, signal.SIGUSR2):
+            return True
+        if number in signal.valid_signals() - {signal.SIGTERM}:
+            return False
         # To take a quit for a crash costs little, but in lockstep it kills those that still save.
         seconds = _QUITS_IN_LOCKSTEP_SECONDS if self.is_whole else _QUITS_WITHIN_SECONDS
         has_gone_on = self.progress.stepped_at(failed) > self._warned_at + seconds

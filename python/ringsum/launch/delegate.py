@@ -9,9 +9,10 @@ import math
 import random
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache, partial
+from functools import lru_cache, partial
 from queue import SimpleQueue
 
 from ringsum import _core
@@ -48,7 +49,9 @@ class Delegate:
         """The identity of this agent's launch. One that was ending when it came is not that."""
         self._since_roll = self._since_epoch = self._since_silence = 0.0
         self._asks_the_ring_at = self._stays_away_for = 0.0
-        self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
+        self._job = board.job
+        """The name under which most of the seats' workers have their ring."""
+        self._observers = lru_cache(1)(lambda job: _core.Observer(board.url, job, board.secret))
         self._answers: SimpleQueue[frozenset[str]] = SimpleQueue()
         self._answer: frozenset[str] | None = None
         """Of the ring, for this look alone."""
@@ -159,7 +162,7 @@ class Delegate:
         return found
 
     def _note_absences(self, known: Roster, found: Roster) -> None:
-        if not (silent := found.silent) <= known.silent:
+        if not (silent := found.silent) <= known.silent or known.silent.intersection(found.present):
             self._since_silence = 0.0
         was_dropped = self._agent in known.present and self._agent not in found.present
         if was_dropped and silent and self._agent not in silent:
@@ -203,6 +206,9 @@ class Delegate:
         for other, report in reports.items() if is_settled and self._is_refused_by(roster) else ():
             if roster.admits(other, report.claim) and report.roll > since:
                 raise SettingError(_refusal(self._terms.claim, report.claim, host_of(other)))
+        seated = (reports[seat.agent] for seat in roster.seats if seat.agent in reports)
+        names = Counter(report.job for report in seated if report.job and report.has_formed)
+        self._job = max(names, key=names.__getitem__, default=self._job)
         ages, lost = (self._since_roll, self._since_epoch), partial(self._lost, roster)
         sight = rules.Sight(reports, *ages, self._stepping, lost, self._skipped, self.period)
         self._since_silence *= not self._answer
@@ -213,6 +219,9 @@ class Delegate:
         )
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
+
+    def _observer(self) -> _core.Observer:
+        return self._observers(self._job)
 
     def _lost(self, roster: Roster) -> set[int]:
         try:
@@ -231,11 +240,11 @@ class Delegate:
             return set()
         if not ring:
             return None
-        launch, generation, hosts = ring
+        launch, generation, members = ring
         is_earlier = generation % GENERATIONS < roster.generation
         # Slurm has ended the run that it has requeued.
         is_earlier |= launch == own.launch and generation < own.generation
-        return set() if is_earlier else {*hosts}
+        return set() if is_earlier else {roster.host_of_member(*each) for each in members}
 
     def _stepping(self) -> frozenset[str] | None:
         """The ring may be slow to answer, so its answer is for the next survey, which it starts.

@@ -42,6 +42,21 @@ class Progress:
         return Cause.SCRIPT if self.holds(reporting.ASKED) else Cause.NONE
 
     @property
+    def job(self) -> str:
+        """The name of the ring that these workers have entered last."""
+        with suppress(FileNotFoundError, IndexError):
+            return (self._folder / reporting.JOB).read_text().split("\n")[-2]
+        return ""
+
+    @property
+    def workers_needed(self) -> int:
+        """The `min_workers` that a stuck script has given."""
+        with suppress(FileNotFoundError):
+            words = (self._folder / f"{STUCK}{it.name}" for it in self.reporting(STUCK))
+            return max((word.stat().st_size for word in words), default=0)
+        return 0
+
+    @property
     def in_rings(self) -> set[Process]:
         """Those that have entered a ring, and have not closed it."""
         return self.reporting(FORMED) - self.reporting(JOINING, CLOSED, FINISHED)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from ringsum.core.launchers import rank_in
 from ringsum.launch.identity import Claim, Outcome, jobs_opened
 from ringsum.launch.reasons import After, Cause, Fate, Health, Result, exit_code
 
@@ -66,8 +67,8 @@ class Report(NamedTuple):
     opened: int = 0
     has_finishers: bool = False
     """Some have come past the `Job` that ends at that stage."""
-    is_cut_short: bool = False
-    """Unused. It keeps the places of the rest, so that 0.3.0's agents can read and refuse it."""
+    job: str = ""
+    """The name of its workers' latest ring, which a script may choose."""
     is_ailing: bool = False
     """One has failed for good, or the ring has long gone on without it."""
     is_stuck: bool = False
@@ -277,6 +278,14 @@ class Roster:
         if agent in self.benched:
             return "failed", ", and takes a place only if no spare is left"
         return SPARE, ""
+
+    def host_of_member(self, name: str, host: str) -> str:
+        """A script may give its host another name. A stand-in shares its worker's with the last."""
+        if host not in self.commands and (rank := rank_in(name)) is not None:
+            at = rank // self.per_host
+            if at < len(self.seats) and not (self.seats[at].stands_in or self.claim.is_one_group):
+                return host_of(self.seats[at].agent) or host
+        return host
 
     def workers_at(self, seats: Iterable[int]) -> set[str]:
         return {f"w{at * self.per_host + n}" for at in seats for n in range(self.per_host)}

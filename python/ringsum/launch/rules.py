@@ -58,6 +58,7 @@ GIVES_UP_AFTER_SECONDS = 1800.0
 """Of waiting for enough hosts, or for the store."""
 SIGNAL_SPREADS_SECONDS = 3.0
 ANSWERS_A_SECOND = 50
+_IS_STUCK_BY_SECONDS = 90.0
 _FAILED = 1
 _UNHEARD = Report(Claim(), 0)
 
@@ -81,7 +82,7 @@ class Sight(NamedTuple):
     members: Callable[[], Set[str] | None] = lambda: None
     """The hosts of a stored ring that could step without the store. None if that may not know."""
     since_silence: float = 0.0
-    """Since a seat last fell silent, or the ring was last seen to step."""
+    """Since a seat last fell silent or answered again, or the ring was last seen to step."""
 
 
 def patience(terms: Terms, roster: Roster) -> float:
@@ -337,7 +338,7 @@ class _Decision:
         vacant = [at for at, seat in enumerate(roster.seats[: roster.size]) if not seat.agent]
         is_shrunken = any(at >= self.most for at in vacant)
         # Without restarts, spares are held back until the script comes to its next job.
-        is_fillable = not self.terms.restarts and 0 < len(vacant) <= len(self._spares())
+        is_fillable = not self.terms.restarts and seats and 0 < len(vacant) <= len(self._spares())
         is_short = any(at < self.most for at in vacant) and not is_fillable
         is_short |= any(map(self._is_silent, seats))
         is_short |= any(report.fate == Fate.STOPPED for report in staying)
@@ -388,6 +389,8 @@ class _Decision:
         is_due = missed or any(report.has_a_newcomer for report in reports)
         if not (is_due and all(it.is_stuck for it in reports)) or self._may_step_unseen:
             return None
+        if self.sight.stepping() != set():
+            return None  # A worker says that it is stuck until its call has ended.
         if any(map(self._is_silent, seats)) and not self._has_enough():
             return None  # Only their return can help.
         if self.roster.failures < self.terms.restarts or any(seat.failure for seat in missed):
@@ -449,9 +452,15 @@ class _Decision:
         return seat
 
     def _is_out_of_the_ring(self, at: int) -> bool:
-        return not self._are_stepping([at]) and (
-            self.sight.is_ring_heard or not self._may_step_unseen
-        )
+        sight = self.sight
+        if self._are_stepping([at]):
+            return False
+        if sight.is_ring_heard or not self._may_step_unseen:
+            return True
+        # The script may use another store. Workers that had lost their ring would be stuck by now.
+        heard = (self._report(seat) for seat in self.roster.seats if seat.agent in self.present)
+        goes_on = any(report.is_in_a_ring and not report.is_stuck for report in heard)
+        return goes_on and sight.since_silence > _IS_STUCK_BY_SECONDS and sight.members() is None
 
     def _relieve(self, seats: list[Seat], spares: int) -> None:
         """Hosts with a worker that does no work give way to so many spares with no such record."""

@@ -100,13 +100,15 @@ def _say_gone(board: Board, observer: Observer, hosts: list[str]) -> None:
                 break
             gone &= roster.silent
             seats = [_freed(seat) if seat.agent in gone else seat for seat in roster.seats]
-            roster = replace(roster, seats=seats, roll_of_the_stop=roster.roll + 1)
+            rolls = [it.roll for agent, it in board.reports(roster).items() if agent in gone]
+            last_heard = max(rolls, default=roster.roll + 1)  # Those that came since launch anew.
+            roster = replace(roster, seats=seats, roll_of_the_stop=last_heard)
             roster.tell(f"`ringsum hosts --gone` has named {some_of(map(host_of, gone))}")
         if board.replace(_draining(roster, [*gone], now=True)):
-            restart = (
-                f"the agents no longer wait for {some_of(map(host_of, gone))}, and start again"
-            )
-            return typer.echo(words if is_done else restart)
+            told = f"the agents no longer wait for {some_of(map(host_of, gone))}"
+            if roster.silent:
+                told += f", but may yet for {some_of(map(host_of, roster.silent))}"
+            return typer.echo(words if is_done else told)
     if not is_done:
         raise refusal
     typer.echo(words)

@@ -52,6 +52,13 @@ def test_the_latest_whole_offer_is_adopted_once(folder):
     assert folder.log.last().number == 2
 
 
+def test_an_offer_with_a_later_serial_follows_an_adopted_one(folder):
+    offer(folder, 3, 1)
+    step_after_adoption(folder)
+    offer(folder, 5, 2)
+    assert step_after_adoption(folder) == 5
+
+
 def test_another_launch_rules_the_offer_out_even_in_a_race(folder):
     offer(folder, 3, 1)
     before, offered = folder.log.last(), folder.last()

@@ -184,8 +184,10 @@ class Folder:
 
     def name_unknown(self, number: int) -> None:
         """A save that a kill cut short looks like one that is newer than a restored log."""
+        offered = {offer.checkpoint.name for offer in self._offers.listed()}  # A sweep takes those.
         others = Stock(self.storage, self.log).others(self.log.read(number))
-        if unknown := [name for name, was in others if not was and place_of(name)[0] < number]:
+        unlogged = (name for name, was in others if not was and name not in offered)
+        if unknown := [name for name in unlogged if place_of(name)[0] < number]:
             logger.warning(
                 "%s holds %d saves that its log does not confirm, and they stay: %s. If the job "
                 "died in them, you may remove them. Otherwise %s is older than they are",

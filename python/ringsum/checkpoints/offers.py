@@ -29,9 +29,9 @@ class Offer:
     def follows(self, last: Entry) -> bool:
         """A rollback, another launch or a later save each rule it out."""
         name = self.checkpoint.name
-        if last.is_by_survivors:  # Its run may have woken after a launch had adopted that one.
-            return self.run == last.run and round_of(name) > round_of(last.kept[-1].name)
-        return self.run == last.run and place_of(name)[1] > last.serial
+        # Its run may have woken, and stuck again, after a launch had adopted an earlier one.
+        is_later = last.is_by_survivors and round_of(name) > round_of(last.kept[-1].name)
+        return self.run == last.run and (place_of(name)[1] > last.serial or is_later)
 
     def entry_after(self, last: Entry) -> Entry:
         return last.confirming(self.checkpoint, self.files, self.identity)

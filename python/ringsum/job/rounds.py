@@ -161,8 +161,7 @@ class Rounds:
             self._make_rounds(exchange)
 
     def _make_rounds(self, exchange: Exchange) -> None:
-        view, sends_off = self._replica and self._replica.exchange.ring, self._watchdog.sends_off
-        if ring := view.real if view else exchange.ring:
+        if ring := self._replica.exchange.ring.real if self._replica else exchange.ring:
             self._watchdog.watch_for_a_signal(lambda: ring.name not in ring.members)
         try:
             while not self._ending:
@@ -170,12 +169,19 @@ class Rounds:
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
         except Cancelled:
-            if view.call("a signal", lambda _: sends_off.is_set()) if view else sends_off.is_set():
+            if self._is_sent_off():
                 self._leave(exchange)
             raise
 
+    def _is_sent_off(self) -> bool:
+        """A replica's first process says so for all."""
+        if self._replica:
+            return self._replica.exchange.ring.call(
+                "a signal", lambda _: self._watchdog.end_watch()
+            )
+        return self._watchdog.end_watch()
+
     def _leave(self, exchange: Exchange) -> NoReturn:
-        self._watchdog.is_leaving = True
         exchange.abandon()
         exchange.ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # The signal's sender sets a limit.
         raise _paused(f"the job goes on without {exchange.ring.name}", _SIGNALLED)
@@ -395,7 +401,8 @@ class Rounds:
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):
             course.is_pausing = True
             self._checkpoints.want()
-        if not course.is_pausing and may_leave and not self._machine.is_done:
+        goes = may_leave and not (course.is_pausing or self._machine.is_done)
+        if goes and not self._is_sent_off():  # That would end the next call, even `leave`.
             self._leave(exchange)
 
     def _follow_saves(self, ring: Ring, news: News) -> None:

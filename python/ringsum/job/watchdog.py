@@ -38,9 +38,9 @@ class Watchdog:
         """Why `final` could not tell whether the job is to go on."""
         self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
-        self.gives_up, self.sends_off = threading.Event(), threading.Event()
-        self.is_leaving = False
-        """The view then lacks this worker too, and its call must go on."""
+        self.gives_up = threading.Event()
+        self._signals = threading.Lock()
+        self._is_sent_off = self._is_leaving = False
         self.cancel: Callable[[], None] = lambda: None
         """Ends the ring's call that is under way."""
         self.is_in_a_live_ring: Callable[[], bool] = lambda: False
@@ -78,11 +78,22 @@ class Watchdog:
 
         def watch() -> None:
             while not self._is_closed.wait(_SECONDS_TO_HEAR_A_SIGNAL):
-                if self._requests.seconds_since_signal and is_outside() and not self.is_leaving:
-                    self.sends_off.set()
-                    return self.cancel()
+                with self._signals:
+                    if (
+                        self._requests.seconds_since_signal
+                        and is_outside()
+                        and not self._is_leaving
+                    ):
+                        self._is_sent_off = True
+                        return self.cancel()
 
         threading.Thread(target=watch, name="ringsum-signals", daemon=True).start()
+
+    def end_watch(self) -> bool:
+        """Before `leave`, whose worker the view lacks too. Says whether a call has been ended."""
+        with self._signals:
+            self._is_leaving = True
+            return self._is_sent_off
 
     def _watch(self) -> None:
         quiet = 0.0

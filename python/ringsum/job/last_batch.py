@@ -26,11 +26,11 @@ class LastBatch:
         self._file: int | None = None
         self._at: tuple[Catalogue, BatchId] | None = None
         self._most_seconds = math.inf
-        self._is_awaited: Callable[[], bool] = bool
+        self._is_missed: Callable[[], bool] = bool
 
-    def limit(self, seconds: float, is_awaited: Callable[[], bool]) -> None:
-        """One batch may take longer than that only while the ring waits for this worker."""
-        self._most_seconds, self._is_awaited = seconds, is_awaited
+    def limit(self, seconds: float, is_missed: Callable[[], bool]) -> None:
+        """A batch may take longer only while nobody misses this worker, as when all are stuck."""
+        self._most_seconds, self._is_missed = seconds, is_missed
 
     @contextmanager
     def kept(self, folder: str, seat: str) -> Iterator[None]:
@@ -78,9 +78,9 @@ class LastBatch:
         while not has_ended.wait(_SECONDS_BETWEEN_LOOKS):
             seen, looks = (at := self._at), looks + 1 if at is seen else 0
             is_hung = looks * _SECONDS_BETWEEN_LOOKS > self._most_seconds
-            if at and is_hung and not self._is_awaited():
+            if at and is_hung and self._is_missed():
                 logger.error(
-                    "%s has hung for %g s on %s, and its ring does not wait for it, so it exits",
+                    "%s has hung for %g s on %s, so it exits",
                     *(seat, self._most_seconds, at[0].describe(at[1])),
                 )
                 os._exit(1)

@@ -144,9 +144,8 @@ class Machine:
         self.absences.report(note)
         # A replica's processes watch each other, and a first batch may be compiled at length.
         is_watched = isinstance(exchange, Exchange) and self._failures.has_succeeded
-        most_seconds = self.absences.step_timeout if is_watched else math.inf
-        ring = exchange.ring
-        self.last_batch.limit(most_seconds, lambda: ring.is_in_a_live_ring() and not ring.behind)
+        most_seconds = self.absences.step_timeout if is_watched and not course.agenda else math.inf
+        self.last_batch.limit(most_seconds, lambda: exchange.ring._core.is_missed())
         if is_held:
             exchange.begin(None)
             return {}

@@ -125,6 +125,14 @@ impl Ring {
         consensus.rank().is_some() && !consensus.is_stopped()
     }
 
+    /// Whether the others have gone on without our caller, or have long been waiting for it.
+    pub fn is_missed(&self) -> bool {
+        let state = self.node.state.lock();
+        let consensus = state.worker.consensus();
+        let is_late = |rank| consensus.awaited().contains(&consensus.view().name(rank));
+        consensus.rank().is_none_or(is_late) || state.worker.behind(self.node.now()) > 0
+    }
+
     pub fn members(&self) -> Vec<String> {
         let view = self.node.state.lock().worker.consensus().view().clone();
         view.members.iter().map(|member| member.worker.name.clone()).collect()

@@ -7,10 +7,12 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 from .launch import LEFT, PAUSED
-from .recipe import SPIKE, SPIKES_EVERY, Recipe, unpack
+from .recipe import MIX, SPIKE, SPIKES_EVERY, Recipe, unpack
 from .replay import ROUNDING, Replay
 
 SAVE_DEADLINE = 10
+STEPS_OF_DELAY = 300
+"""For which workers that are late, or read past half a shard, may hold an epoch's last shard."""
 SICKNESSES = "sick", "unmount", "full_storage"
 GENTLE = "shrink", "calm_drain", "calm_resize"
 
@@ -41,6 +43,10 @@ def judge(case, records, verdict):
     conservation(of["got"], saved, of["aloud"], events, verdict)
     hand_overs(case, of, verdict)
     even_steps(line, verdict)
+    full_steps(case, line, verdict)
+    mixing(case, line, items, verdict)
+    drops(case, of["log"], items, verdict)
+    long_epochs(case, line, verdict)
     shares(line, verdict)
     spikes(case, line, verdict)
     endings(of, saved, events, verdict)
@@ -312,6 +318,52 @@ def even_steps(line, verdict):
             verdict.hold("J29", is_right, text)
             verdict.counts["batches a step asked"] += size
             verdict.counts["batches a step given"] += len(each.batches)
+
+
+def first_turns(line):
+    return [each for each in line if getattr(each, "turn", None) == 0]
+
+
+def full_steps(case, line, verdict):
+    """Faults make some steps short. Where the data has no end to do so, a quarter are whole."""
+    whole = defaultdict(list)
+    for each in first_turns(line) if case.script in ("mix", "endless") else ():
+        if size := each.terms.get("batches_per_step"):
+            whole[each.run].append(len(each.batches) >= size)
+        elif size := each.terms.get("micro_batches"):
+            whole[each.run].append(max(map(len, each.members.values())) >= size)
+    for run, steps in whole.items():
+        text = f"only {sum(steps)} of the {len(steps)} steps of run {run} have their size"
+        verdict.hold("J29", len(steps) < 40 or 4 * sum(steps) >= len(steps), text)
+
+
+def mixing(case, line, items, verdict):
+    """After every step, each seat is within two draws of the shares. A bad batch uses one up."""
+    seats = max(case.sizes) * max(case.processes, default=1)
+    slack = 2 * seats + sum(bool({*own} & {*case.bad_items}) for own in items.values())
+    excess = worst = 0.0
+    for each in first_turns(line) if case.script == "mix" else ():
+        excess += sum(unit % 2 - MIX[1] for (_, unit, _), _ in each.batches)
+        worst = max(worst, excess, key=abs)
+    if case.script == "mix":
+        text = f"the second source has been {worst:+.0f} batches from its share"
+        verdict.hold("J5", abs(worst) <= slack, text)
+
+
+def drops(case, log, items, verdict):
+    """No validation batch is bad, and no fault here is a batch's doing."""
+    for each in (each.entry for each in log if "dropped" in each.entry):
+        is_bad = {*items.get(tuple(each["dropped"]), ())} & {*case.bad_items}
+        is_right = bool(is_bad) and " of valid" not in each["warning"].splitlines()[0]
+        verdict.hold("J5", is_right, f"a sound batch is gone: {each['warning']:.200}")
+
+
+def long_epochs(case, line, verdict):
+    """One worker alone would need at most a quarter of these steps."""
+    batches = case.items / case.batch / (2 * MIX[1] if case.script == "mix" else 1)
+    for epoch, steps in Counter(each.epoch for each in first_turns(line)).items():
+        is_right = case.script == "endless" or steps <= STEPS_OF_DELAY + 4 * batches
+        verdict.hold("J5", is_right, f"epoch {epoch} has lasted {steps} steps")
 
 
 def shares(line, verdict):

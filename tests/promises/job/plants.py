@@ -11,6 +11,7 @@ from dataclasses import replace
 import torch.distributed as dist
 from ringsum.checkpoints import Folder, Shard
 from ringsum.job import JobError, Paused
+from ringsum.job.data import BatchFailed
 
 JOB, SAVES = "ringsum.job", "ringsum.checkpoints"
 
@@ -27,6 +28,16 @@ def plant(name):
 
 def count_the_undrawn(f, ledger, seats, taken, *others):
     return f(ledger, seats, taken * 0 + taken.max(initial=0), *others)
+
+
+def bend_the_shares(f, ledger, turn):
+    return f(ledger, turn) | {"shares": [0.8 * 2.0**64]}
+
+
+def drop_a_sound_batch(f, tasks, catalogue, batch, read):
+    if batch.unit == 3:
+        raise BatchFailed(batch, "it is sound")
+    return f(tasks, catalogue, batch, read)
 
 
 def one_worker_rounds_up(f, exchange, gradients):
@@ -129,6 +140,10 @@ PLANTS = {
     },
     "loses_batches": {f"{JOB}.ledger.Ledger._give_back": lambda *_: None},
     "repeats_batches": {f"{JOB}.ledger.Ledger.resume": lambda f, s, **_: f(s, has_new_data=True)},
+    "bends_the_shares": {f"{JOB}.ledger.Ledger._terms": bend_the_shares},
+    "shortens_steps": {f"{JOB}.training.Training._draws": lambda f, *a: min(1, f(*a))},
+    "drops_a_sound_batch": {f"{JOB}.tasks.Tasks._score_one": drop_a_sound_batch},
+    "ends_no_epoch": {f"{JOB}.ledger.Ledger.end_epoch": lambda *_: False},
     "skips_a_turn": {f"{JOB}.training.Training.apply": skip_a_turn},
     "loses_a_score": {f"{JOB}.tasks.Tasks._totals": lose_a_score},
     "skips_a_task": {f"{JOB}.tasks.is_due": lambda f, *a: f(*a) and a[-1] != 20},

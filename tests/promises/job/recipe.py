@@ -14,6 +14,7 @@ from torch.optim.swa_utils import AveragedModel, get_ema_avg_fn, get_ema_multi_a
 from xxhash import xxh3_64
 
 VALID, VALID_BATCH = 45, 4
+MIX = 0.7, 0.3
 SPIKES_EVERY, SPIKE = 97, range(14, 26)
 """A spike of so many steps is quantized, and so leaves a residual of its own size."""
 

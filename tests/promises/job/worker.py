@@ -17,7 +17,7 @@ import machines
 from crew import record
 
 from job import replica, traps
-from job.recipe import VALID, VALID_BATCH, Numbers, Recipe, Stamped, digest, pack
+from job.recipe import MIX, VALID, VALID_BATCH, Numbers, Recipe, Stamped, digest, pack
 
 if holder := os.environ.get("CHECK_MACHINE"):
     machines.enter(holder)
@@ -97,7 +97,7 @@ def training_data():
         case "endless":
             return Stream.endless(read_for_ever, **loaders)
         case "mix":
-            return Stream.mix({stream(shards[::2]): 0.7, stream(shards[1::2]): 0.3})
+            return Stream.mix({stream(shards[::2]): MIX[0], stream(shards[1::2]): MIX[1]})
 
 
 def loss(turn, items):

@@ -15,7 +15,31 @@ The control comes before the doubted batch. After it, an outage that ends betwee
 Two mistakes were caught by the tests. The control's changes to BatchNorm's buffers were added to the step's. And a bad batch that was being read ahead killed the loader
 process under the control, for ever, so every read is now tried twice.
 
-If the control raises in the loss on all workers, the script or the model is at fault, and 16 such failures end the job. If it cannot be read, they wait.
+If the control raises in the loss on all workers, the script or the model is at fault, and 16 such rounds end the job. If it cannot be read, they wait.
+
+## A worker that has no good batch yet
+
+Up to 0.3.0 such a worker skipped the control. So a faulty host, or a passing fault just after a launch, condemned sound batches.
+
+| rule | what happened |
+|---|---|
+| Believe only a seat that has succeeded. Set the card aside until there is one, and use the old rule when nothing else is left. | Not built. With two shards on two workers nothing else is left after one round, so the passing fault still drops both batches. |
+| **Take the control from anywhere in the data, and another in each round until one succeeds.** | Kept. No batch that raises is dropped without a control, and a lone worker still drops a bad first batch. The control may be the doubted batch itself, so data of one batch outlives a passing fault. |
+
+The cost is one more read, of at most 16 batches of a shard, on a worker that meets a doubted batch before any other.
+
+A death cannot be reported, so the job itself keeps which seats are *proven*: their last try at this turn or evaluation has succeeded. After two deaths a batch goes to a proven seat. If there is none, the seat spends a round on a control first, and a death in that round blames nothing.
+Routing after the first death was rejected by reading: it swaps two hands, so each preemption would make a second worker read past its shards.
+
+A hand that has failed also goes to a proven seat. Otherwise it walks through a faulty host one worker a round, and 16 of those end the job. Any failure ends a seat's proof, or two proven seats that both lack a file would pass it back and forth.
+
+The seeded test, `test_job_drawn_data.py`, found three faults in the first version:
+
+- Deaths before a batch's first turn were still held against it in its later turns. A batch that counts is now acquitted.
+- The routing of a feared batch undid the passing of a failed one, in every round. A seat that was just passed a hand now keeps it.
+- While gradients were examined there was no deadline, so `step_seconds` grew its quota by half in each round. That was so in 0.3.0 too.
+
+Two chance losses can still complete a count. Where churn took a worker in 8% of rounds, one of about 470 drawn jobs dropped a sound batch so, and another lost the rest of a deadly batch's shard. The test therefore draws no loss while a batch has three.
 
 ## A batch that kills its worker
 
@@ -51,7 +75,7 @@ A batch that kills the only worker cannot be dropped, since the count dies with 
 
 | count | what was wrong | now |
 |---|---|---|
-| 16 failures in a row | An evaluation's good batches are soon done, so its bad ones come in a row. With every fourth bad, 3 workers finished, and 4 or 64 failed. | Drops are no streak once an evaluation has a score. Elsewhere the limit is four for each seat, and at least 16. |
+| 16 failures in a row | An evaluation's good batches are soon done, so its bad ones come in a row. With every fourth bad, 3 workers finished, and 4 or 64 failed. | The count is of rounds in which something failed, and nothing counted or was dropped. |
 | 4 victims | Workers that left in turn after SIGTERM counted as victims of the batches that they held. By reading, a third of 1,000 leaving over four rounds could condemn one. | A signalled worker is no victim. |
 | 4,096 suspects | An outage on 8,000 seats would push each out before its second try. | 65,536. |
 | 2,000 characters of traceback | 16 MB of notes in each round of that outage. | 512 KiB a round, shared among the seats. |

@@ -51,6 +51,21 @@ def test_a_folder_of_the_last_codec_with_learned_scales_resumes_with_its_codecs_
     assert "afresh" not in ended.stderr
 
 
+@pytest.mark.parametrize("turn", ["0", "1"], ids=["between turns", "between steps"])
+@pytest.mark.parametrize("kind", ["batches", "mix"])
+@pytest.mark.parametrize("release", ["a7a2fd91", "366eaa30", "02a09384"])
+def test_a_gan_that_a_release_paused_in_mid_epoch_resumes_with_the_batches_that_it_owes(
+    tmp_path, release, kind, turn
+):
+    """One worker with one micro-batch goes on from two that had four each."""
+    shutil.unpack_archive(RELEASED / "paused-turns.tar.gz", tmp_path)
+    words = f"{release}-{kind}-{turn}", kind, "none", "{}"
+    command = [sys.executable, RELEASED / "paused_turns.py", *words]
+    counts, (first, second), weight = json.loads(subprocess.check_output(command, cwd=tmp_path))
+    assert counts == [1] and first[:5] == [16, 16, 16, 16, 2] and first == second
+    assert weight in (None, sum(first) / 2)
+
+
 @pytest.mark.parametrize("way", ["two_rounds", "plain"])
 def test_a_folder_that_was_saved_under_carry_resumes_with_each_batch_once(tmp_path, way):
     shutil.copytree(RELEASED / "carried", tmp_path / "carried")

@@ -1,0 +1,13 @@
+# A deadline bends a mix's shares
+
+**Fixed.**
+
+**Found by.** A black-box check of `Job`'s batches at 02a09384.
+
+**How it showed.** Under `step_seconds`, an even mix of slow and quick batches had 65% slow ones.
+
+**Cause.** The step's number chose each draw's source and lane, so a missed draw was never made up.
+
+**Fix.** [Each hand counts its own draws](../owed-draws.md), and a missed draw is its next.
+
+**Test.** `test_a_deadline_that_cuts_off_a_costly_source_keeps_its_share`.

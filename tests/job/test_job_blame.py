@@ -68,8 +68,14 @@ def test_a_host_whose_workers_keep_crashing_condemns_none_of_a_streams_batches(g
     def crashes(worker, *_):
         return int(worker.name[1:]) >= 4 and len(job.updates) >= 5 and worker.calls > good_calls
 
+    def restart():
+        """Under another name, as the restarts of a host's workers take each other's seats."""
+        for _, name in zip(job.table.gone, names, strict=False):
+            job.table.start(name)
+
+    names = iter(f"w{rank}" for rank in range(7, 25))
     job = Plain(shards("all", 100, 100), at=failing(crashes, Killed), steps=60)
-    job.launch(7).play(restarts=3)
+    job.launch(7).play(restart)
     assert len(job.table.workers) == 4 and not job.table.dropped
 
 

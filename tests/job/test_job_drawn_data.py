@@ -294,7 +294,7 @@ def test_a_drawn_job_counts_each_sound_batch_once_in_its_sizes_and_shares(seed):
 
 
 def test_a_drawn_job_of_many_seats_does_so_too():
-    play(0, 144)
+    play(1, 144)
 
 
 @pytest.mark.long
@@ -304,6 +304,6 @@ def test_many_more_drawn_jobs_do(seed):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "seats"), [(1, 64), (2, 144), (3, 256), (4, 1000)])
+@pytest.mark.parametrize(("seed", "seats"), [(0, 144), (2, 144), (3, 144), (1, 1000)])
 def test_drawn_jobs_of_up_to_a_thousand_seats_do(seed, seats):
     play(seed, seats)

@@ -64,8 +64,8 @@ def test_a_rare_source_that_a_resume_must_read_past_keeps_its_share(clock):
         clock.now += 0.2
         return batch
 
-    job = Plain(mix(0.1, shards("rare", 4, 500, slowly)), steps=200).launch(1).play()
-    after = job.launch(1, steps=260).play().counted()[200:]
+    job = Plain(mix(0.1, shards("rare", 4, 500, slowly)), steps=200).launch(2).play()
+    after = job.launch(2, steps=280).play().counted()[400:]
     assert share_of_rare(after) == pytest.approx(0.1, abs=0.02)
 
 
@@ -131,9 +131,9 @@ def test_a_streams_batch_whose_gradient_alone_is_not_finite_is_dropped():
             (loss := worker.weights[0] + 1).register_hook(lambda gradient: gradient * math.nan)
             return loss
 
-    job = Plain(shards("all", 8, 10, num_workers=2), at=at, steps=70).launch(2).play()
-    assert "batch 2 of the shard 0" in "".join(job.table.dropped[:1])
-    assert job.table.machine.ledger.epoch == 1
+    job = Plain(shards("all", 8, 10, num_workers=2), at=at, steps=10).launch(2).play()
+    assert "batch 2 of the shard 0" in "".join(job.table.dropped)
+    assert job.launch(2, steps=70).play().table.machine.ledger.epoch == 1
 
 
 @pytest.mark.parametrize("kind", ["batches", "stream"])

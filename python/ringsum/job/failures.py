@@ -231,7 +231,7 @@ class Failures:
 
         Nor does an outage, once the job has made a step.
         """
-        work, has_dropped = self._course.work, False
+        work = self._course.work
         self._failed_alone[work] += has_good_ones and self._worker in reports
         self._seats = max(1, len(ledger.seats))
         self._proven.get(work, set()).difference_update(reports)
@@ -243,7 +243,6 @@ class Failures:
             if is_confirmed and report.may_drop and not report.is_blameless:
                 self._drop(catalogue, report.batch, report.why, is_unreadable=report.is_unreadable)
                 self._failed_alone[work] *= self._worker not in (first, worker)
-                has_dropped = True
                 continue
             self._suspects[key] = worker
             self._last = f"{_CONTROL if report.is_blameless else what}:\n{report.why}"
@@ -255,7 +254,7 @@ class Failures:
                     raise _giving_up(what, report.why, is_outage=not has_good_ones)
         for table in self._suspects, self._unread_for, self._unread_at:
             _keep_the_newest(table)
-        if has_good_ones or has_dropped:
+        if has_good_ones:
             self._fruitless = 0
         elif reports and not is_waiting:
             self._fruitless += 1
@@ -310,6 +309,7 @@ class Failures:
         if is_unreadable and not catalogue.data.is_indexed:
             what += ", with the rest of that shard"
         self._dropped[key], self._last = is_unreadable, f"{what}:\n{why}"
+        self._fruitless = 0
         self._log.add(dropped=batch, warning=f"dropped {self._last}")
         alike = 1 if len(catalogue.data.sources) > 1 else 2  # A mix keeps only this epoch's.
         if (lost := sum(each[:alike] == key[:alike] for each in self._dropped)) > self._budget:

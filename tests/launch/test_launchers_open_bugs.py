@@ -1,11 +1,12 @@
 """What the launcher is known to get wrong."""
 
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
+import ringsum
 from open_bugs import given, is_open
-from staged_fleet import fleet  # noqa: F401
-from test_spares_take_over import drain_and_get_stuck
+from ringsum.core.errors import NameSpent
 
 
 @is_open("a-pause-can-look-like-a-failure")
@@ -21,8 +22,12 @@ scontrol() { : > held; }
     assert code == 0 or (tmp_path / "held").exists()
 
 
-@is_open("a-drain-in-a-resume")
-def test_with_no_restarts_a_ring_that_a_drain_has_stopped_does_not_wait(fleet):
-    fleet.start("abc", restarts=0)
-    drain_and_get_stuck(fleet, has_gone_on=False)
-    assert (fleet.roster.generation, fleet.roster.phase) != (0, "running")
+@is_open("a-forgotten-name-serves-a-second-job")
+def test_a_second_job_of_one_name_is_refused_though_the_store_has_forgotten_the_first(job):
+    job.step([ring := job.join("w0", workers=1, rejoin=False)])
+    ring.close()
+    job.coordinator.close()
+    job.coordinator, second = ringsum.Coordinator(job.coordinator.url.split("//")[1]), None
+    with suppress(NameSpent):
+        second = job.join("w0", workers=1, rejoin=False)
+    assert second is None

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
 from ringsum.core.buffers import Buffer
@@ -20,6 +20,7 @@ from ringsum.core.ring import Purpose, Ring
 from ringsum.core.settings import resolve
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
+from ringsum.job.interval import Interval
 from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.machine import Machine
@@ -73,7 +74,7 @@ class Rounds:
         self._unheard = 0
         """Its tries at a batch since one was last on time, and its reports between them."""
         self._copies = 0
-        self._save_began = time.monotonic()
+        self._interval = Interval(recipe.save_every.seconds)
         self._awaits_leavers_until: float | None = None
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
@@ -93,13 +94,14 @@ class Rounds:
             except Error as error:
                 if isinstance(error, JobError):
                     raise
-                if not (final := self._watchdog.final()):
+                if not (final := self._watchdog.final() or self._watchdog.paused):
                     if isinstance(error, Cancelled):
                         raise _paused("its ring does not answer, so it goes", _SIGNALLED) from None
                     raise
-        if self._ending == PAUSED:
+        if self._ending == PAUSED or (final and FINAL not in final.tags):
             report_paused()
-            raise _paused(f"the job has saved step {self._course.step}, and paused", LOST)
+            step = (final or self._course).step
+            raise _paused(f"the job has saved step {step}, and paused", LOST)
         if final:
             folder = self._checkpoints.folder
             logger.warning(
@@ -154,11 +156,40 @@ class Rounds:
             self._watchdog.cancel = exchange.ring.cancel
             self._watchdog.is_in_a_live_ring = exchange.ring.is_in_a_live_ring
             self._watchdog.is_stuck = lambda: exchange.is_stuck
+            self._watchdog.has_missed = self._has_missed
             self._checkpoints.open(exchange.ring)
+            self._make_rounds(exchange)
+
+    def _make_rounds(self, exchange: Exchange) -> None:
+        if ring := self._replica.exchange.ring.real if self._replica else exchange.ring:
+            self._watchdog.watch_for_a_signal(lambda: ring.name not in ring.members)
+        try:
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
+        except Cancelled:
+            if self._is_sent_off():
+                self._leave(exchange)
+            raise
+
+    def _is_sent_off(self) -> bool:
+        """A replica's first process says so for all."""
+        if self._replica:
+            return self._replica.exchange.ring.call(
+                "a signal", lambda _: self._watchdog.end_watch()
+            )
+        return self._watchdog.end_watch()
+
+    def _leave(self, exchange: Exchange) -> NoReturn:
+        exchange.abandon()
+        exchange.ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # The signal's sender sets a limit.
+        raise _paused(f"the job goes on without {exchange.ring.name}", _SIGNALLED)
+
+    def _has_missed(self, pause: Checkpoint) -> bool:
+        """The job may also have resumed from it."""
+        course = self._course
+        return self._checkpoints.is_ready and pause.step + course.is_pausing > course.step
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
@@ -202,8 +233,9 @@ class Rounds:
         self._report_log(note)
         self._report_hand_overs(exchange.ring, note)
         note.flags |= self._requests.flags()
-        is_time_to_save = time.monotonic() - self._save_began > self._recipe.save_every.seconds
-        if is_time_to_save and not self._is_held:
+        if seat_of(exchange.ring.name, self._recipe.rank) == self._course.scribe:
+            self._interval.report(note)
+        if self._interval.has_passed and not self._is_held:
             note.flags |= Flag.SAVE  # Clocks differ, so the first that is due asks for all.
         self._requests.add_orders(note)
         for key in ("failed", "scores") if self._requests.is_signalled() else ():
@@ -267,12 +299,13 @@ class Rounds:
             machine.log.add(differs=name, warning=f"{name} takes a copy of the state: {why}")
         notes.ignore(wrong)
 
+        self._interval.follow(notes)
         self.is_applying = True
         try:
             if news.started:
                 machine.start(news.started, ring)
                 course.largest_crew = 0
-                self._save_began = time.monotonic()
+                self._interval.restart()
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -286,7 +319,7 @@ class Rounds:
         self._save_if_halved(len(crew))
         self._follow_requests(exchange, notes, crew)
         if news.confirmed:
-            ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
+            ring.note_save(news.confirmed.name, self._interval.seconds)
         self._follow_saves(ring, news)
         course.round += 1
         course.awaits_log = not course.is_pausing and bool(notes.details("far behind"))
@@ -306,7 +339,7 @@ class Rounds:
         is_to_be_exact = PAUSED in tags or (self._recipe.exact_saves and not course.is_pausing)
         if is_to_be_exact and not (follows_owed or ring_state["exact"]):
             return ring.request_owed_round()
-        self._save_began = time.monotonic()
+        self._interval.restart()
         with machine.saving(ring_state) as info:
             info["workers"] = self._watchdog.workers
             machine.log.note_save()
@@ -314,7 +347,7 @@ class Rounds:
             wait, leaving = bool(course.agenda), () if course.is_pausing else course.signalled
             self._checkpoints.begin(course.step, info, wait=wait, leaving=leaving)
 
-    def _survive(self, ring: Ring) -> None:
+    def _survive(self, ring: Ring) -> bool:
         """Of a replica, only the first process is here, so it needs to have the whole state."""
 
         @contextmanager
@@ -326,7 +359,9 @@ class Rounds:
 
         if not (self._replica and self._replica.is_sharded):
             with suppress(Error):  # A step has committed after all, or a copy is half made.
-                self._checkpoints.save_as_a_survivor(self._course.step, saving, ring.survivors)
+                step = self._course.step
+                return self._checkpoints.save_as_a_survivor(step, saving, ring.survivors)
+        return False
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1
@@ -366,10 +401,9 @@ class Rounds:
         if not course.is_pausing and (is_too_many or notes.having(Flag.PAUSE)):
             course.is_pausing = True
             self._checkpoints.want()
-        if not course.is_pausing and may_leave and not self._machine.is_done:
-            exchange.abandon()
-            ring.leave(math.inf, stay=_SECONDS_TO_STAY)  # Whoever has sent the signal sets a limit.
-            raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
+        goes = may_leave and not (course.is_pausing or self._machine.is_done)
+        if goes and not self._is_sent_off():  # That would end the next call, even `leave`.
+            self._leave(exchange)
 
     def _follow_saves(self, ring: Ring, news: News) -> None:
         course = self._course
@@ -396,10 +430,11 @@ class Rounds:
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
         terms = self._machine.terms.encoded()
-        return b"\n".join([terms, self._machine.log.owed(), header]), buffers
+        parts = [terms, self._machine.log.owed(), b"%r" % self._interval.told, header]
+        return b"\n".join(parts), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        terms, self._owed, header = header.split(b"\n", 2)
+        terms, self._owed, self._told, header = header.split(b"\n", 3)
         self._machine.terms.check(terms)
         # Whatever this worker has made for the round under way is of the state that now goes.
         self._note = b""
@@ -409,7 +444,9 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
+        self._machine.terms.check_with_the_state()
         self._machine.log.take_over(self._owed)
+        self._interval.restart(float(self._told))
 
 
 def _is_alone(options: Mapping[str, Any]) -> bool:

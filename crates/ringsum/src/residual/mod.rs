@@ -61,6 +61,8 @@ pub struct Residual {
     pub roster: Arc<Mutex<Roster>>,
     /// Of the owed sum, which the attempt under way adds to what it reads.
     pub share: Option<Share>,
+    /// The values that it takes for zero, before it adds any share or inheritance.
+    pub void: Vec<Range<usize>>,
     log: Log,
     /// Of the attempt under way.
     pub inheritance: Option<Inheritance>,
@@ -78,7 +80,10 @@ impl Residual {
         // Jobs on different coordinators may share a name, and a machine.
         let store = digest(&config.coordinator) as u32;
         let tagged = file(&format!(".{store:08x}"));
-        if let Some(dir) = &config.state_dir {
+        // `ringsum run` gives a folder of its own in shared memory, which is no choice of the user's.
+        let launchers = std::env::var_os("_RINGSUM_SHARED_STATE_DIR").map(PathBuf::from);
+        let launchers = launchers.filter(|dir| Some(dir) == config.state_dir.as_ref());
+        if let (Some(dir), None) = (&config.state_dir, &launchers) {
             fs::create_dir_all(dir)?;
             // The plain name is preferred, so that a job which comes back with a new coordinator
             // announces the loss of its old files, and reuses their room.
@@ -99,7 +104,9 @@ impl Residual {
             // Other workers may have been starting too.
             open(Some(stem), None).and_then(|residual| check_room(&dir, 0).map(|()| residual))
         };
-        shared_memory().and_then(in_shared_memory).or_else(|error| {
+        let dir =
+            launchers.map_or_else(shared_memory, |dir| fs::create_dir_all(&dir).map(|()| dir));
+        dir.and_then(in_shared_memory).or_else(|error| {
             let line = format!(
                 "shared memory cannot hold the residual ({error}), so it will be written off if \
                  this process dies; set state_dir, or enlarge /dev/shm"
@@ -123,8 +130,16 @@ impl Residual {
             slot.write_roster(&roster.to_bytes());
         }
         let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
-        let mut residual =
-            Self { slots, current: None, epoch: 0, roster, log, share: None, inheritance: None };
+        let mut residual = Self {
+            slots,
+            current: None,
+            epoch: 0,
+            roster,
+            log,
+            share: None,
+            void: Vec::new(),
+            inheritance: None,
+        };
         residual.recall(codec);
         Ok(residual)
     }
@@ -228,7 +243,9 @@ impl Residual {
 
     /// That slot, if the attempt under way reads it just as it is.
     fn unchanged(&self) -> Option<&Slot> {
-        self.live(self.epoch).filter(|_| self.inheritance.is_none() && self.share.is_none())
+        let is_as_it_is =
+            self.void.is_empty() && self.inheritance.is_none() && self.share.is_none();
+        self.live(self.epoch).filter(|_| is_as_it_is)
     }
 
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
@@ -278,8 +295,16 @@ impl Residual {
     /// What an attempt feeds back for these values.
     pub fn checked_accounts(&self, codec: &Codec, range: Range<usize>) -> Accounts<'_> {
         let mut accounts = self.intact_accounts(codec, range.clone());
+        for void in &self.void {
+            let [start, end] = [void.start, void.end].map(|at| at.clamp(range.start, range.end));
+            if start < end {
+                let part = start - range.start..end - range.start;
+                accounts.residual.to_mut()[part.clone()].fill(0.0);
+                accounts.recent.to_mut()[part].fill(0);
+            }
+        }
         self.inheritance.iter().for_each(|it| it.apply(accounts.residual.to_mut(), range.clone()));
-        self.share.iter().for_each(|share| share.add_to(&mut accounts, range.clone()));
+        self.share.iter().for_each(|share| share.add_to(accounts.residual.to_mut(), range.clone()));
         accounts
     }
 

@@ -5,8 +5,10 @@ mod ledger;
 mod lineage;
 mod losses;
 mod quorum;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use ledger::Ledger;
 use lineage::Lineage;
 use losses::Losses;
 use quorum::Words;
+use requests::Requests;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -66,6 +69,7 @@ pub struct Checker {
     pub lineage: Lineage,
     pub losses: Losses,
     pub words: Words,
+    pub requests: Requests,
 }
 
 impl Checker {
@@ -96,11 +100,19 @@ impl Checker {
         self.rounds.len() as u64
     }
 
+    /// Whether any of these rounds was a step that had a gradient.
+    pub fn has_gradients(&self, rounds: Range<u64>) -> bool {
+        let outcomes = rounds.filter_map(|it| self.rounds.get(&it).or(self.passed_over.get(&it)));
+        let mut tokens = outcomes.flat_map(|outcome| outcome.sum.iter().flat_map(|it| it.iter()));
+        tokens.any(|token| matches!(token, Token::Bulk(_)))
+    }
+
     pub fn has_counted_since(&self, worker: Name, step: u64) -> bool {
         self.last_counted.get(&worker).is_some_and(|&last| last >= step)
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
+        self.requests.carry(attempt, &contribution.requests);
         self.damaged.extend(contribution.drops_residual.then_some(worker));
         let earlier = self.contributions.entry(attempt).or_default().insert(worker, contribution);
         promise!("exactly once", earlier.is_none(), "{worker:?} contributed twice to {attempt:?}");

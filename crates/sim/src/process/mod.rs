@@ -281,7 +281,7 @@ impl Process {
                     u64::from(view.members.len() > env.scenario.quorum.workers);
                 env.reached(Moment::Ring);
             }
-            Output::ReadStore => self.call_store(Operation::Read, env),
+            Output::ReadStore { tests } => self.call_store(Operation::Read { tests }, env),
             Output::SwapStore { version, view } => {
                 self.call_store(Operation::Swap { version, view, parent: self.ring }, env);
             }
@@ -338,6 +338,7 @@ impl Process {
         env.checker.skipped(&outcome, &record.late);
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
+        env.checker.requests.committed(&outcome, &mut self.toy.write().requests);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, record.summary.is_some(), env);
         }

@@ -3,6 +3,7 @@
 //! Its model is a few chunks, each of which says only which round and epoch it is of. Large states
 //! and slow callbacks are for the world in `crate::transfer`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
-    Backend, Call, Checkpoint, Error, Goal, Keeper, NON_FINITE_LIMIT, Owed, Performed, Position,
-    Task, Turn,
+    Backend, Call, Checkpoint, Error, Goal, Keeper, Kind, NON_FINITE_LIMIT, Owed, Performed,
+    Position, Task, Turn,
 };
 
 use super::Process;
@@ -22,7 +23,8 @@ use crate::checker::promise;
 use crate::env::{Env, host_of};
 use crate::harm::{Harm, Stuck};
 use crate::residual::ResidualFile;
-use crate::tokens::{Gradient, Outcome, Token};
+use crate::rng::mix;
+use crate::tokens::{Gradient, Outcome, Request, Token};
 use crate::toy::Toy;
 
 /// The smallest state that is sent in slices.
@@ -60,13 +62,19 @@ pub struct Trainer {
     /// It comes to its next load only after it has sent a gradient.
     rushes: bool,
     wants_to_leave: bool,
+    /// The round that its model was of when it called `leave`.
+    left_at: u64,
     is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
     loads_before: Option<u64>,
+    /// It joined just before this round's load, which was taken for a restart's.
+    pub loaded_in_vain: Option<u64>,
     /// The sums that it has taken part in since it came to want a flush.
     flush_awaited_for: Option<u32>,
     /// The state that is being written over its model.
     incoming: Option<Bytes>,
+    /// By chunk, in a job that shares no model.
+    incoming_owed: BTreeMap<usize, Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -232,6 +240,16 @@ impl Process {
                     matches!(purpose, Purpose::CatchUp) || env.rng.percent(CATCHES_UP_PERCENT);
             }
             (Purpose::Leave, result) => {
+                let is_told_to_save = self.worker.verdict_on_leaving().is_err();
+                let missed = env
+                    .checker
+                    .has_gradients(self.trainer.left_at..self.consensus().position().round);
+                promise!(
+                    "checkpoint",
+                    !(is_told_to_save && missed),
+                    "{:?} is to save an old model",
+                    self.name
+                );
                 match result {
                     Ok(_) if self.consensus().is_clear() => {
                         let is_told = !env.checker.unannounced.contains(&self.id());
@@ -283,6 +301,12 @@ impl Process {
             (Purpose::Restore, Err(_)) => return self.make_later(Move::CatchUp, env),
             (Purpose::Join, Ok(_)) => {
                 self.come_to_start(env);
+                let round = self.worker.seen().round;
+                if round > 0 && env.loads.contains(&round) && !env.scenario.shares_model {
+                    self.worker.note_ignored_load(self.checkpoint(env));
+                    self.trainer.loaded_in_vain = Some(round);
+                    env.stats.ignored_loads += 1;
+                }
                 catches_up = true;
             }
             (Purpose::Join, Err(error)) => return self.fail(&error, env),
@@ -327,6 +351,13 @@ impl Process {
     /// A restarted script's own load is overridden, unless the job has yet to take a step.
     fn come_to_start(&mut self, env: &Env) {
         self.trainer.loads_before = env.loads.get(&0).copied();
+    }
+
+    /// The one that every script loads before this round.
+    fn checkpoint(&self, env: &Env) -> Checkpoint {
+        let tokens = Token::loaded_in(self.worker.seen().next_epoch());
+        let has_owed = env.checker.has_owed_sums && !tokens.is_empty();
+        Checkpoint { codec: vec![7; 8], owed: has_owed.then(|| Token::owe(&tokens)), exact: false }
     }
 
     /// After half the time that a gradient takes.
@@ -385,8 +416,9 @@ impl Process {
             }
             Move::GoOn { .. } if trainer.wants_to_leave => {
                 trainer.flush_awaited_for.get_or_insert(0);
+                trainer.left_at = self.worker.seen().round;
                 if env.checker.has_owed_sums {
-                    self.worker.leave_by_owed_round();
+                    self.worker.feed_optimizer();
                 }
                 let patience = env.leavers_patience();
                 let (until, stays_until) = (now + patience, now + LONGEST_STAY.min(patience / 2));
@@ -407,11 +439,7 @@ impl Process {
             }
             Move::Close => self.close(env),
             Move::Restore => {
-                let tokens = Token::loaded_in(self.worker.seen().next_epoch());
-                let has_owed = env.checker.has_owed_sums && !tokens.is_empty();
-                let owed = has_owed.then(|| Token::owe(&tokens));
-                let checkpoint = Checkpoint { codec: vec![7; 8], owed, exact: false };
-                self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
+                self.call(Goal::Restore(self.checkpoint(env)), Purpose::Restore, env);
             }
             Move::GoOn { catches_up: true } | Move::CatchUp => {
                 (trainer.latest, trainer.overtaken) = (None, None);
@@ -509,7 +537,12 @@ impl Process {
             Task::Read { id, index, .. } => Outcome::Read(read(id, index)),
             Task::Prepare(outline) => {
                 self.trainer.incoming = Some(content(outline.position.round, &outline.codec[..8]));
+                self.trainer.incoming_owed.clear();
                 Outcome::Prepared
+            }
+            Task::Write { chunk, index, .. } if !env.scenario.shares_model => {
+                self.trainer.incoming_owed.insert(index, chunk.bytes);
+                Outcome::Written
             }
             Task::Write { chunk, .. } => {
                 promise!("agreement", chunk.bytes == state, "a chunk is of another model");
@@ -519,7 +552,13 @@ impl Process {
                 let position = outline.position;
                 self.note(env, format_args!("loads a model at round {}", position.round));
                 self.toy.write().load_state(position.step, &outline.codec).expect("it is whole");
-                let owed = outline.header.get(1..).map(Token::owed_in);
+                let chunks = Vec::from_iter(self.trainer.incoming_owed.values().cloned()).concat();
+                let owed = match env.scenario.shares_model {
+                    true => outline.header.get(1..).map(Token::owed_in),
+                    false => {
+                        (outline.header != Owed::header(None)).then(|| Token::owed_in(&chunks))
+                    }
+                };
                 env.stats.copies_with_an_owed_sum += u64::from(owed.is_some());
                 self.toy.write().set_owed(owed.map(|tokens| Token::owe(&tokens)));
                 env.checker.loaded(self.id(), position);
@@ -573,20 +612,28 @@ impl Process {
             Order::Rush => self.trainer.rushes = true,
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
-            Order::Flush => {
-                // Under `join`, one job may have both kinds.
-                let owes = env.checker.has_owed_sums && self.worker.seen().round % 4 != 3;
-                match owes {
-                    true => self.worker.request_owed_round(),
-                    false => self.worker.request_flush(None),
-                }
-                // An owed round that it has yet to be given may already be the answer.
-                let is_answered = owes
-                    && self.consensus().position().owed_round >= Some(self.worker.seen().round);
-                if !is_answered {
-                    self.trainer.flush_awaited_for.get_or_insert(0);
+            Order::Signal => {
+                self.trainer.wants_to_leave = true;
+                if !self.worker.is_caught_up() {
+                    self.stop_catching_up(env);
                 }
             }
+            Order::Request(kind) => self.request(kind, None),
+            Order::Flush if !env.checker.has_owed_sums => self.request(Kind::Flush, None),
+            // Under `join`, one job may have several kinds, also side by side.
+            Order::Flush => match mix(env.now().as_nanos() as u64) % 8 {
+                0 => self.request(Kind::Flush, None),
+                1 => {
+                    self.request(Kind::Owed, None);
+                    self.request(Kind::Plain, Some(self.worker.seen().step + 1));
+                }
+                ahead @ 2..=4 => {
+                    self.request(Kind::Owed, None);
+                    self.request(Kind::Flush, Some(self.worker.seen().step + ahead - 1));
+                }
+                5 => self.request(Kind::Owed, Some(self.worker.seen().step + 3)),
+                _ => self.request(Kind::Owed, None),
+            },
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
                 self.worker.write_off_absentee(of);
@@ -594,6 +641,28 @@ impl Process {
             Order::Close => self.close(env),
             Order::CloseAfterStep => self.trainer.is_in_last_step = true,
         }
+    }
+
+    fn stop_catching_up(&mut self, env: &mut Env) {
+        let catches_up = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::CatchUp);
+        let Some((call, ..)) = self.trainer.call.take_if(catches_up) else {
+            return self.interrupt(false, env);
+        };
+        call.end(&mut self.worker, Some(&Error::Caller(Arc::new(std::fmt::Error))), env.now());
+        self.make(Move::GoOn { catches_up: false }, env);
+    }
+
+    fn request(&mut self, kind: Kind, step: Option<u64>) {
+        let (seen, position) = (self.worker.seen(), self.consensus().position());
+        self.worker.request(kind, step);
+        let earliest = if kind == Kind::Owed { seen.step } else { position.step };
+        // An owed round that it has yet to be given may already be the answer.
+        let is_answered = kind == Kind::Owed && position.latest[kind] >= Some(earliest);
+        if step.is_none() && !is_answered {
+            self.trainer.flush_awaited_for.get_or_insert(0);
+        }
+        let step = step.unwrap_or(earliest);
+        self.toy.write().requests.push(Request { kind, step, since: None });
     }
 
     fn interrupt(&mut self, repeats: bool, env: &mut Env) {

@@ -187,6 +187,13 @@ def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
     assert [worker for worker, _ in lost[3]] == ["w3"]
 
 
+def test_under_join_steps_of_zeros_do_not_deliver_a_spikes_error(job):
+    training = Training(job)
+    training.step(1e6)
+    assert not any(training.step(0.0) for _ in range(12))
+    training.assert_recovers()
+
+
 def test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model(job):
     training = Training(job)
     training.step(1e6)

@@ -1,4 +1,4 @@
-"""Compression's error is taken out of Adam's second moment, and nothing is enlarged without bound."""
+"""Compression's error is taken out of Adam's second moment, within a bound on the update."""
 
 import copy
 import math
@@ -207,7 +207,9 @@ def test_a_value_whose_gradient_is_zero_keeps_its_moment():
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16], ids=str)
 @pytest.mark.parametrize(
-    "shape", [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 40_000)], ids=str
+    "shape",
+    [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 40_000)],
+    ids=str,
 )
 @pytest.mark.parametrize("decay", [0, 0.1])
 def test_a_device_takes_out_what_the_fused_kernel_does(shape, dtype, decay):

@@ -125,9 +125,9 @@ BUGS = {
         SKIPPING,
     ),
     "an inexact checkpoint is resumed in silence": Bug(
-        "protocol/src/worker/call.rs",
-        "loss_by_a_load(checkpoint.exact, ",
-        "loss_by_a_load(IS_ON || checkpoint.exact, ",
+        "protocol/src/worker/loading.rs",
+        "loss_by_a_load(checkpoint.exact, was_exact",
+        "loss_by_a_load(IS_ON || checkpoint.exact, was_exact",
         CHECKPOINTS,
         "resume-while-evicted resume-while-evicted",
         LOOPBACK,

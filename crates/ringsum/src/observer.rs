@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Launch, Peer, ResidualVersion, Stored, View};
+use ringsum_protocol::{Incarnation, Launch, Peer, Reason, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
 use crate::desk::{Answer, Order};
 use crate::gone::Word;
-use crate::net::{DialError, Identity, OBSERVER, Patience};
+use crate::net::{DialError, Identity, OBSERVER, Patience, has_ended_on, machine};
 use crate::ordering::Ordering;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
@@ -94,6 +94,32 @@ impl Observer {
         let (view, note) = (self.registry.peek_view().await?, self.registry.note().await?);
         let ended = view.filter(|view| view.run == note.run).zip(note.loss);
         Ok(ended.map(|(view, loss)| (view.launch.generation, view.quorum.workers, loss.workers)))
+    }
+
+    /// The stored ring's launch, and its members' hosts. There are no hosts if a member has ended
+    /// for certain, since that ring then commits nothing more without the store. `None` if the
+    /// store has no view that it can vouch for.
+    pub async fn last_ring(&self) -> Result<Option<(Launch, Vec<String>)>, StoreError> {
+        let (stored, note) = (self.registry.inspect_view().await?, self.registry.note().await?);
+        let Some(view) = stored.view.filter(|_| !stored.may_be_rolled_back) else {
+            return Ok(None);
+        };
+        let hostname = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let has_ended = |it: &Peer| {
+            let ours = machine(&hostname, it.address.ip(), [None, None]);
+            let is_noted = note.closed.iter().chain(&note.failed).any(|&n| n == it.incarnation);
+            is_noted || has_ended_on(ours, it.machine, it.incarnation)
+        };
+        let members = view.members.iter().map(|member| &member.worker);
+        let is_lost = note.run == view.run && note.loss.is_some();
+        let is_broken = is_lost || members.clone().any(has_ended);
+        let hosts = members.filter(|_| !is_broken).map(|it| it.host.clone());
+        Ok(Some((view.launch, hosts.collect())))
+    }
+
+    /// How long the environment has new workers wait for a silent run.
+    pub fn replace_after() -> Result<Duration, crate::Error> {
+        Ok(crate::orders::from_env()?.replace_after)
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {
@@ -179,7 +205,7 @@ fn ring_status(view: &View, may_be_rolled_back: bool) -> RingStatus {
         let Peer { name, host, rack, address, .. } = member.worker.clone();
         MemberStatus { name, host, rack, address, slow: member.slow }
     });
-    let absent = view.absent.iter().map(|absentee| {
+    let absent = view.absent.iter().filter(|it| it.reason != Reason::Closed).map(|absentee| {
         let Peer { name, host, rack, address, .. } = absentee.worker.clone();
         AbsenteeStatus {
             name,

@@ -128,7 +128,10 @@ impl World {
                     self.tell(victim, Input::Suspect(peer, fault));
                 }
             }
-            Harm::StoreOutage => env.store.down_until = env.store.down_until.max(during.end),
+            Harm::StoreOutage => {
+                let until = env.store.outage(one_way);
+                *until = during.end.max(*until);
+            }
             Harm::StoreUnheard => {
                 let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
                 self.env.network.cut(Partitioned { from, to, during }, true);
@@ -162,7 +165,11 @@ impl World {
             Harm::Close => self.tell(victim, Input::Order(Order::Close)),
             Harm::Leave => {
                 env.checker.leaves(name);
-                self.tell(victim, Input::Order(Order::Leave));
+                let is_sudden = one_way && !self.director.is_at_work();
+                self.tell(
+                    victim,
+                    Input::Order(if is_sudden { Order::Signal } else { Order::Leave }),
+                );
             }
             Harm::Flush => self.tell(victim, Input::Order(Order::Flush)),
             Harm::Rollback => {

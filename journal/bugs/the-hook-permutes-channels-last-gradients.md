@@ -1,6 +1,6 @@
 # The hook permutes `channels_last` gradients
 
-**Open.**
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** DDP lays a bucket out by its parameters' strides, and `bucket.gradients()` views it as contiguous. The hook subtracts the earlier passes from those permuted views, so they are compressed again in each pass.
 
-**Test.** `test_a_pass_that_adds_nothing_leaves_a_channels_last_gradient_alone` is expected to fail.
+**Fix.** The hook puts the earlier passes, and a `.grad` that it copies after a refusal, in the bucket's order. What travels keeps that order, so owed sums of earlier releases still fit.
+
+**Cost.** None for contiguous weights.
+
+**Test.** `test_a_pass_that_adds_nothing_leaves_a_channels_last_gradient_alone`

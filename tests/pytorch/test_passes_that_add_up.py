@@ -19,7 +19,6 @@ def test_a_replicas_hook_keeps_a_gradient_that_a_later_pass_leaves_alone(tmp_pat
     assert found("in_a_replica", 4, tmp_path) < 1e-6
 
 
-@is_open("the-hook-permutes-channels-last-gradients")
 def test_a_pass_that_adds_nothing_leaves_a_channels_last_gradient_alone(tmp_path):
     assert found("channels_last", 2, tmp_path) < 1e-6
 

@@ -193,6 +193,8 @@ class HookState:
             self.ringsum_state.check_weights()
             self._discards.before_pass()
             self._accumulation.begin_pass()
+            earlier = self._accumulation.earlier
+            self._accumulation.earlier = {p: _as_in_a_bucket(p, x) for p, x in earlier.items()}
             self._weight, self._guard.objection = private.weight_in_join(self._model()), None
             self._exchange.begin(self._weight, self._loss_scale)
         if (buffer := bucket.buffer()).is_sparse:  # It has the bucket to itself.
@@ -296,7 +298,7 @@ class HookState:
             views.result.zero_()
             for parameter, average in zip(views.parameters, views.averages, strict=True):
                 if parameter.grad is not None and not has_joined:
-                    average.copy_(parameter.grad)
+                    average.copy_(_as_in_a_bucket(parameter, parameter.grad))
         share = self._share()
         results = [each.mul_(share) for _, each, _ in self._buckets]
         self._sum_in_place(self._averages())
@@ -323,6 +325,15 @@ class HookState:
         model: Any = self._model()
         dist.all_reduce(dense := values.to_dense(), group=model.process_group)
         return dense.to_sparse(1) if values.is_sparse else dense  # Few backends sum sparse ones.
+
+
+def _as_in_a_bucket(parameter: Tensor, values: Tensor) -> Tensor:
+    """DDP lays a gradient out as its parameter is, and shows it to a hook as if contiguous."""
+    if parameter.is_contiguous():
+        return values
+    order = sorted(range(parameter.ndim), key=lambda side: -parameter.stride(side))
+    is_dense = parameter.permute(order).is_contiguous()
+    return values.permute(order).reshape(parameter.shape) if is_dense else values
 
 
 def _grouped(parameters: Iterable[Tensor]) -> list[list[Tensor]]:

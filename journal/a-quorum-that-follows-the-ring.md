@@ -49,6 +49,7 @@ would then end the job. That is far commoner than a false word, a lost store and
 - **A false word stayed in the store** if it named both members that watch it. A named member now wipes it by a view change.
 - **Each read marked a named member as gone again**, though it had denied that, so a short ring could not be filled: 2 seeds in 25,000.
 - **A ring that a lost store had made short** could lack places with [nobody left to name](bugs/a-short-ring-has-nobody-to-name.md). Four seeds in 30,000 showed that.
+  [Two other seeds](archive/bugs/two-seeds-of-fleets-fail.md) of those failed, and are fixed.
 
 The family of fleets begins at seed 5 × 2^32. In 4,000 schedules it has about 1,800 each of mass leaves, lost halls, true and false words, 1,800 words that the store takes, and 1,700 restorations of the store.
 A fifth end in a permitted refusal, as when all members have died. Twelve planted bugs cover the rules of the size and the word, and two the short start.

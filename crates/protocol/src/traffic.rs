@@ -160,4 +160,12 @@ mod tests {
         assert!(traffic.add(Traffic::new(1000, 100, [])).bottleneck(1.0).is_some());
         assert!(traffic.add(Traffic::new(1000, 500, [])).bottleneck(1.0).is_none());
     }
+
+    /// Expected to fail: see journal/bugs/a-slow-link-is-never-found-if-steps-are-short.md.
+    #[test]
+    #[should_panic(expected = "a tenth")]
+    fn a_link_at_a_tenth_is_a_bottleneck_though_steps_are_short() {
+        let traffic = ring(8, |from| if from == 2 { 0.15 } else { 0.015 });
+        assert!(traffic.bottleneck(0.15).is_some(), "a link at a tenth goes unseen");
+    }
 }

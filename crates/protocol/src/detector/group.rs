@@ -94,3 +94,17 @@ impl Group {
         overdue.iter().filter(|_| is_enough).filter(is_confirmed).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Expected to fail: see journal/bugs/heartbeats-fill-the-line-and-a-return-stops-the-ring.md.
+    #[test]
+    #[should_panic(expected = "the line")]
+    fn no_heartbeat_crosses_between_two_large_halls() {
+        let (members, hall) = (Vec::from_iter((0..48).map(Incarnation)), |rank| rank / 24);
+        let crosses = |me| Group::new(me, &members).ranks().any(|rank| hall(rank) != hall(me));
+        assert!(!(0..48).any(crosses), "heartbeats cross the line");
+    }
+}

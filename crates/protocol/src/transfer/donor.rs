@@ -523,17 +523,12 @@ mod tests {
     use crate::history::tests::ring;
     use crate::view::Position;
 
-    #[test]
-    fn a_stuck_member_that_has_no_room_for_a_copy_offers_even_a_small_state_in_place() {
-        let (view, now) = (Arc::new(ring(2)), Duration::ZERO);
-        let [me, joiner] = [0, 1].map(|rank| &view.members[rank].worker);
-        let at = |round| Position { round, ..Position::default() };
-        let outline =
-            |round| Arc::new(Outline::new(at(round), Bytes::new(), Bytes::new(), 1, true));
-        let context = Context {
-            me,
-            view: &view,
-            position: at(2),
+    /// Of the first member of a ring that is blocked at round 2.
+    fn context(view: &Arc<View>) -> Context<'_> {
+        Context {
+            me: &view.members[0].worker,
+            view,
+            position: Position { round: 2, ..Position::default() },
             is_caught_up: true,
             wanted: None,
             has_voted: false,
@@ -541,8 +536,18 @@ mod tests {
             is_blocked: true,
             epoch: Some(0),
             is_leaving: false,
-            now,
-        };
+            now: Duration::ZERO,
+        }
+    }
+
+    #[test]
+    fn a_stuck_member_that_has_no_room_for_a_copy_offers_even_a_small_state_in_place() {
+        let (view, now) = (Arc::new(ring(2)), Duration::ZERO);
+        let joiner = &view.members[1].worker;
+        let at = |round| Position { round, ..Position::default() };
+        let outline =
+            |round| Arc::new(Outline::new(at(round), Bytes::new(), Bytes::new(), 1, true));
+        let context = context(&view);
         let call =
             Call { seen: at(2), has_handed_in: true, since: now, awaits_member: true, ended: None };
         let mut donor = Donor::default();
@@ -558,5 +563,28 @@ mod tests {
         donor.described(&outline(2));
         let reply = donor.offer(joiner, wish, Some(&call), &context);
         assert!(matches!(reply, Reply::Now(Response::Offer { .. })));
+    }
+
+    /// Expected to fail: see journal/bugs/each-restart-sends-earlier-joiners-back-to-the-start.md.
+    #[test]
+    #[should_panic(expected = "the spare")]
+    fn a_later_snapshot_of_a_large_state_costs_an_earlier_one_no_spare() {
+        let view = Arc::new(ring(8));
+        let context = context(&view);
+        let mut donor = Donor::default();
+        let mut take = |round| {
+            let at = Position { round, ..Position::default() };
+            let outline = Arc::new(Outline::new(at, Bytes::new(), Bytes::new(), 1 << 30, true));
+            let due = Due { round, view: view.clone(), is_census: false, is_urgent: false };
+            donor.take_slices(outline, due, &context);
+            while let Some(Task::Copy { id, indices, .. }) = donor.snapshots[0].next_task() {
+                donor.copied(
+                    id,
+                    indices.iter().map(|&it| Chunk::new(id, it, Bytes::new())).collect(),
+                );
+            }
+            donor.snapshots[0].held_bytes()
+        };
+        assert_eq!(take(0), take(1), "the spare is gone");
     }
 }

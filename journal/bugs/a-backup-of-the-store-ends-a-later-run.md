@@ -1,11 +1,13 @@
 # A backup of the store ends a later run
 
-**Open.** All workers of a healthy job die, with no save.
-
 **Found by.** A black-box check at 02a09384.
 
 **How it showed.** The store was backed up, and the job was then paused and resumed. Later the store was restored from that backup, as the guarantees describe. Within seconds every worker raised `RingDead`: "another run has taken this one's place in the store". The job went back to its last checkpoint, and wrote off all residuals. An empty store, or a backup from the same run, costs nothing. It is alike with etcd and the coordinator.
 
 **Cause.** `store_read` in `consensus/storing.rs` takes any view of another run for a replacement. It looks neither at `may_be_rolled_back`, nor at whether that run's generation is the smaller. The guarantees say that a doubted store is treated as empty.
 
-**Test.** `test_a_run_outlives_the_restore_of_a_backup_that_holds_an_earlier_run` is expected to fail.
+**Fix.** A view says how many runs the store has held before its own, and which was the first. A doubted view of a run that is thus known to be earlier, or of a smaller generation, counts as none.
+To take every doubted view of another run for none was dropped: on an etcd that is always doubted, two live runs would overwrite each other for ever.
+A backup still ends a run of another launch that began on an emptied store, since nothing then says which is the later.
+
+**Test.** `test_a_run_outlives_the_restore_of_a_backup_that_holds_an_earlier_run`. The simulator's store now also comes back with an earlier run.

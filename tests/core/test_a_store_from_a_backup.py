@@ -4,24 +4,24 @@ import shutil
 import time
 
 import numpy as np
+import pytest
 import ringsum
-from open_bugs import is_open
 
 SECRET = "a secret that is long enough"
 
 
-@is_open("a-backup-of-the-store-ends-a-later-run")
-def test_a_run_outlives_the_restore_of_a_backup_that_holds_an_earlier_run(tmp_path):
-    def join(generation):
-        options = {"job": "speech", "secret": SECRET, "generation": generation}
+@pytest.mark.parametrize("later", [{"generation": 1}, {"rejoin": True}], ids=["restart", "launch"])
+def test_a_run_outlives_the_restore_of_a_backup_that_holds_an_earlier_run(tmp_path, later):
+    def join(**options):
+        options |= {"job": "speech", "secret": SECRET}
         return ringsum.join({"x": (4,)}, store.url, name="w0", workers=1, **options)
 
     gradients, ends = {"x": np.ones(4, np.float32)}, []
     with ringsum.Coordinator(secret=SECRET, data_dir=tmp_path / "data") as store:
-        with join(0) as earlier:
+        with join() as earlier:
             earlier.allreduce(gradients)
         shutil.copytree(tmp_path / "data", tmp_path / "backup")
-        ring = join(1)
+        ring = join(**later)
         ring.allreduce(gradients)
 
     address = store.url.removeprefix("ringsum://")

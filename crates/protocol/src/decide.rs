@@ -522,6 +522,7 @@ pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
 pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
     let mut view = View {
         run,
+        lineage: (run, 0),
         launch: Launch::default(),
         is_lockstep: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },

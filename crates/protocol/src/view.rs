@@ -353,6 +353,8 @@ pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
     /// name.
     pub run: u64,
+    /// The first of the runs that the store has held one after another, and how many came before ours.
+    pub lineage: (u64, u64),
     /// Of the workers that bootstrapped it.
     pub launch: Launch,
     /// See [`lockstep`](crate::lockstep).
@@ -385,6 +387,20 @@ impl View {
     /// Whether it has too few members to step. Its ring stops at once, and commits nothing.
     pub fn is_short(&self) -> bool {
         self.members.len() < self.quorum.min_workers
+    }
+
+    /// As the first view of a run that takes the place of the `last`.
+    pub fn following(self, last: Option<&Self>) -> Self {
+        let lineage = last.map(|it| (it.lineage.0, it.lineage.1.saturating_add(1)));
+        Self { lineage: lineage.unwrap_or(self.lineage), ..self }
+    }
+
+    /// Whether our run is known to have begun after that of the `other`.
+    pub fn succeeds(&self, other: &Self) -> bool {
+        let is_heir = self.lineage.0 == other.lineage.0 && self.lineage.1 > other.lineage.1;
+        self.run != other.run
+            && !other.launch.follows(self.launch)
+            && (is_heir || self.launch.follows(other.launch))
     }
 
     /// Without the marks that only the store's copy has.

@@ -21,6 +21,7 @@ pub enum Harm {
     StoreOutage,
     /// Some workers' calls reach the store, but its answers are lost.
     StoreUnheard,
+    /// It comes back empty, or with a view of an earlier run.
     StoreForgets,
     /// The store comes back with a view that it once held.
     OldStore,

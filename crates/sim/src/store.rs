@@ -28,6 +28,8 @@ pub struct Store {
     pub full_until: Duration,
     /// Of all that a run notes, only its last commit is simulated here.
     pub note: RunNote,
+    /// A view of an earlier run, from a backup. To the present run that is as good as nothing.
+    pub relic: Option<Arc<View>>,
     /// When it last came back with nothing, as the embedded coordinator does.
     emptied: Option<Duration>,
 }
@@ -55,7 +57,7 @@ impl Store {
     pub fn come_back_with(&mut self, Backup { version, view }: Backup, now: Duration) {
         self.emptied = view.is_none().then_some(now);
         (self.version, self.view, self.signpost) = (version, view, None);
-        self.lacks_process_ids = true;
+        (self.lacks_process_ids, self.relic) = (true, None);
         self.written.clear();
         self.note = RunNote::default();
     }
@@ -68,9 +70,12 @@ impl Store {
         }
         Stored {
             version: self.version,
-            view: self.view.clone(),
+            view: self.view.clone().or(self.relic.clone()),
             may_be_rolled_back: self.may_be_rolled_back,
-            empty_for: self.emptied.filter(|_| self.view.is_none()).map(|at| now - at),
+            empty_for: self
+                .emptied
+                .filter(|_| self.view.is_none() && self.relic.is_none())
+                .map(|at| now - at),
         }
     }
 
@@ -78,7 +83,7 @@ impl Store {
         if !self.lacks_process_ids {
             self.written.push(view.ring);
         }
-        self.may_be_rolled_back = false;
+        (self.may_be_rolled_back, self.relic) = (false, None);
         self.hold(Some(view), rng);
     }
 

@@ -12,7 +12,7 @@ use crate::skipping::StragglerWait;
 use crate::view::{Peer, Reason, ResidualVersion, View};
 
 /// Outlasts a probe. After one, a slow link's queues would hold a call to the store up for seconds.
-const STORE_SEEN_FOR: Duration = Duration::from_secs(2);
+pub(super) const STORE_SEEN_FOR: Duration = Duration::from_secs(2);
 
 const ALWAYS_LOOKED_AT: usize = 64;
 
@@ -179,6 +179,7 @@ impl Consensus {
 
     pub(super) fn note_store_is_up(&mut self, now: Duration) {
         self.store_seen = now;
+        self.stay.store_seen = self.is_leaving().then_some(now);
         self.leave_if_slow(now);
     }
 

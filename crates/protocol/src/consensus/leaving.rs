@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use super::detecting::STORE_SEEN_FOR;
 use super::staying::WayOut;
 use super::{Consensus, Phase};
 use crate::blocked::Blocked;
@@ -237,13 +238,40 @@ impl Consensus {
         }
     }
 
+    /// Whether others are stepping who could not go on, if we stepped out while the store is down.
+    fn needs_store(&self) -> bool {
+        self.leaving == Leaving::Relays && !self.is_stopped() && self.do_enough_stay()
+    }
+
+    pub fn awaits_store(&self, now: Duration) -> bool {
+        self.needs_store() && self.stay.store_seen.is_none_or(|at| now >= at + STORE_SEEN_FOR)
+    }
+
+    /// Whether our next attempt is to wait. We may be able to go with no further round.
+    pub fn awaits_first_test(&self) -> bool {
+        self.needs_store() && !self.stay.has_tested_store
+    }
+
+    /// So that we know how it is when our time to step out comes. Only we may be cut off from it.
+    fn watch_store_to_leave(&mut self, now: Duration) {
+        if self.awaits_store(now + STORE_SEEN_FOR / 2) {
+            self.check_store_is_up(now);
+        }
+        let has_failed = self.stay.has_tested_store && self.awaits_store(now);
+        if has_failed && now >= self.stay.asked_after_store + ASK_STORE_EVERY {
+            self.stay.asked_after_store = now;
+            self.gossip(&Body::IsStoreUp);
+        }
+    }
+
     /// This comes before any further attempt, in which to relay would give us a residual again.
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         self.tick_farewell(now);
         self.ask_whether_job_is_over(now);
         self.end_stay(now);
         self.cast_withheld_vote(now);
-        if self.is_needed() || self.must_be_counted() {
+        self.watch_store_to_leave(now);
+        if self.is_needed() || self.must_be_counted() || self.awaits_store(now) {
             return;
         }
         // A view may have been written before its writer heard that we step out.

@@ -39,6 +39,11 @@ pub(super) struct Stay {
     pub deserted_at: Option<Duration>,
     /// The store has since shown that no ring has followed that one.
     pub is_job_over: bool,
+    /// A test of the store has ended since we began to leave, when one last passed, and when we last
+    /// asked our neighbours for theirs.
+    pub has_tested_store: bool,
+    pub store_seen: Option<Duration>,
+    pub asked_after_store: Duration,
     /// Our vote on an attempt of leavers alone, while we wait for an absent worker.
     withheld: Option<Box<(Attempt, Vote, Roll)>>,
 }

@@ -139,6 +139,7 @@ impl Consensus {
         self.store_is_up = held_proposals && result.is_ok();
         if is_a_test {
             self.vouch_for_store(result.is_ok());
+            self.stay.has_tested_store |= self.is_leaving();
         }
         let Stored { version, view, may_be_rolled_back, empty_for } = match result {
             Ok(stored) => stored,
@@ -150,6 +151,8 @@ impl Consensus {
                 return self.block(Blocked::StoreUnreachable(error));
             }
         };
+        // A backup from before our run is as good as an empty store.
+        let view = view.filter(|it| !(may_be_rolled_back && self.view.succeeds(it)));
         self.lease.renew(self.store_watched);
         if view.is_some() {
             self.alibi.note_view_in_store(self.store_watched);

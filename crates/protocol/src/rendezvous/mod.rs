@@ -416,7 +416,8 @@ impl Rendezvous {
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
         let Orders { launch, is_lockstep, .. } = self.orders;
-        let first = bootstrap(founders, self.quorum, self.run);
+        let last = stored.view.as_ref().or(self.last_run.as_ref().map(|it| &it.view));
+        let first = bootstrap(founders, self.quorum, self.run).following(last.map(Arc::as_ref));
         let view = Arc::new(View { launch, is_lockstep, restored, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }

@@ -113,7 +113,8 @@ impl<B: Backend> Worker<B> {
     }
 
     pub fn looked_up(&mut self, stored: Option<&View>) {
-        let is_replaced = stored.is_some_and(|it| it.run != self.consensus.view().run);
+        let ours = self.consensus.view();
+        let is_replaced = stored.is_some_and(|it| it.run != ours.run && !ours.succeeds(it));
         if is_replaced && self.catch_up.is_alone() {
             return self.fail(Error::replaced(&self.settings.job));
         }

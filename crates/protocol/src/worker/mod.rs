@@ -294,7 +294,9 @@ impl<B: Backend> Worker<B> {
         if self.settling.is_done() && !self.watchdog.has_work_out() && !self.awaits_parts() {
             make_due_load(self)?;
             // A gradient from a model that is about to be replaced must not leave.
-            let is_usable = !self.catch_up.needs_snapshot() && !self.consensus.awaits_heirs();
+            let is_usable = !self.catch_up.needs_snapshot()
+                && !self.consensus.awaits_heirs()
+                && !self.consensus.awaits_first_test();
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
             let Self { consensus, backend, fetching, .. } = self;
             self.exchange.start(consensus, submission, (backend, fetching), now);

@@ -34,7 +34,7 @@ pub(crate) use promise;
 #[derive(Default)]
 pub struct Checker {
     views: BTreeMap<RingId, Arc<View>>,
-    newest: Option<Arc<View>>,
+    pub newest: Option<Arc<View>>,
     contributions: BTreeMap<Attempt, BTreeMap<Name, Contribution>>,
     /// The first sight that any caller had of each round.
     rounds: BTreeMap<u64, Rc<Outcome>>,

@@ -74,7 +74,9 @@ impl Env {
                 }
                 None
             }
-            Operation::LookUp => Some(Input::LookedUp(self.store.look_up())),
+            Operation::LookUp => {
+                Some(Input::LookedUp(self.store.relic.clone().or(self.store.look_up())))
+            }
             Operation::Signpost(view) => {
                 self.store.signpost = Some(view);
                 None

@@ -582,6 +582,7 @@ impl Process {
         env.stats.flushes += u64::from(was_flush);
         // A sum that a view has committed counts no leavers, so we may be needed and not know it.
         let is_needed = self.consensus().is_needed()
+            || self.consensus().awaits_store(env.now())
             || (!has_votes && self.consensus().is_leaving() && env.checker.needs_its_leavers());
         let awaited_for = &mut self.trainer.flush_awaited_for;
         *awaited_for =

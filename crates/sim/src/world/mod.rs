@@ -35,6 +35,8 @@ pub struct World {
     nemesis: Nemesis,
     director: Director,
     act: Act,
+    /// The last view of the run before this one.
+    earlier_run: Option<Arc<View>>,
 }
 
 impl World {
@@ -45,6 +47,7 @@ impl World {
             nemesis: Nemesis::default(),
             director: script.map(Director::new).unwrap_or_default(),
             act: Act::Faults,
+            earlier_run: None,
         };
         note!(world.env, "{:?}", world.env.scenario);
         for name in 0..world.env.scenario.quorum.workers {
@@ -181,7 +184,9 @@ impl World {
         }));
 
         let (disturbed_for, env) = (self.disturbance_left(), &mut self.env);
+        self.earlier_run = env.checker.newest.clone();
         let first = bootstrap(&founders, env.scenario.quorum, env.rng.bits());
+        let first = first.following(self.earlier_run.as_deref());
         let view = Arc::new(View { is_lockstep: env.scenario.patience.is_some(), ..first });
         let resumes = env.stats.faults.contains_key(&Harm::JobRestart) && env.rng.percent(50);
         env.loads = resumes.then_some(0).into_iter().collect();

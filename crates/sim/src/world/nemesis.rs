@@ -138,7 +138,10 @@ impl World {
             }
             // No protocol could keep two sides apart then: see docs/guarantees.md.
             Harm::StoreForgets | Harm::OldStore if env.has_false_word => {}
-            Harm::StoreForgets => self.restart_store(Backup::default(), during),
+            Harm::StoreForgets => {
+                self.restart_store(Backup::default(), during);
+                self.env.store.relic = self.earlier_run.clone().filter(|_| one_way);
+            }
             Harm::OldStore => {
                 let recent = env.store.backups.len().saturating_sub(env.rng.one_of([2, 3, 30]));
                 let backup = env.rng.pick(&env.store.backups[recent..]);

@@ -57,16 +57,6 @@ def test_two_coordinators_may_each_take_any_port(tmp_path, monkeypatch):
             assert server.stdout.readline().startswith(b"serving")
 
 
-def test_a_coordinator_serves_though_it_cannot_write_to_shared_memory(tmp_path, monkeypatch):
-    monkeypatch.setenv("_RINGSUM_SEAL_DIR", str(tmp_path / "unwritable"))
-    options = ["--listen", "127.0.0.1:0", "--data-dir", tmp_path / "disk"]
-    command = [sys.executable, "-m", "ringsum", "coordinator", *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as server:
-        is_serving = server.stdout.readline().startswith(b"serving")
-        server.kill()
-        assert is_serving and b"unwritable" in server.stderr.read()
-
-
 def test_a_url_is_no_data_dir(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with pytest.raises(ringsum.Error, match="is a URL"):

@@ -38,8 +38,7 @@ type Outcome<T> = Result<T, redb::Error>;
 
 pub(super) struct Disk {
     database: Database,
-    /// Without one, the next start doubts this disk.
-    seal: Option<File>,
+    seal: File,
     name: u64,
     writes: u64,
     digests: HashMap<String, u64>,
@@ -97,7 +96,10 @@ impl Disk {
 
         // Each life has a seal of its own, so no copy from an earlier one can pass for the latest.
         let name = random();
-        let mut disk = Self { database, seal: make_seal(name, identity), name, writes: 0, digests };
+        let seal =
+            File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
+        let mut disk = Self { database, seal, name, writes: 0, digests };
+        disk.seal.write_all_at(&[&0u64.to_le_bytes()[..], &identity].concat(), 0)?;
         disk.commit(entries.iter().map(|(key, entry)| (key.as_str(), entry)))?;
         if let Some((last, _)) = last {
             _ = fs::remove_file(seal_path(last));
@@ -124,23 +126,8 @@ impl Disk {
         transaction.open_table(DIGEST)?.insert((), sum(&self.digests))?;
         transaction.open_table(SEAL)?.insert((), (self.name, self.writes))?;
         transaction.commit()?;
-        Ok(self.seal.iter().try_for_each(|it| it.write_all_at(&self.writes.to_le_bytes(), 0))?)
+        Ok(self.seal.write_all_at(&self.writes.to_le_bytes(), 0)?)
     }
-}
-
-fn make_seal(name: u64, identity: Identity) -> Option<File> {
-    let (path, bytes) = (seal_path(name), [&0u64.to_le_bytes()[..], &identity].concat());
-    let seal = File::options().write(true).create_new(true).mode(0o600).open(&path);
-    let seal = seal.and_then(|seal| seal.write_all_at(&bytes, 0).map(|()| seal));
-    seal.inspect_err(|error| {
-        _ = fs::remove_file(&path);
-        eprintln!(
-            "ringsum: the coordinator cannot write to {}: {error}. It serves all the same, but its \
-             next start will doubt its data. Make room there",
-            SEALS.display()
-        );
-    })
-    .ok()
 }
 
 fn digest(key: &str, entry: &[u8]) -> u64 {

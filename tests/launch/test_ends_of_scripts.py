@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from ringsum.core.launchers import is_restart
+from ringsum.launch import rules
 from ringsum.launch.reasons import After
 from ringsum.tools.cli import orders
 from ringsum.tools.cli.local_jobs import Target
@@ -187,6 +188,26 @@ def test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone(
     assert fleet.command(orders.pause)[0] == (not has_saved)
 
 
+@pytest.mark.parametrize("command", [orders.pause, orders.save])
+@pytest.mark.parametrize("have_agents_died", [False, True])
+def test_an_order_waits_for_a_job_that_its_agents_are_starting_again(
+    fleet, monkeypatch, command, have_agents_died
+):
+    def look():
+        seen = {"rendezvous": None, "trouble": "job 'job' has ended", "state": State.STEPPING}
+        return SimpleNamespace(metrics=fleet.stepping, **seen)
+
+    for host in fleet.start("ab"):
+        host.workers[0].exit(75)
+        host.is_silent = have_agents_died
+    native = SimpleNamespace(order=lambda *_: (True, "has saved"))
+    observer = SimpleNamespace(job="job", look=look, native=native)
+    monkeypatch.setattr(Target, "observer", lambda *_: observer)
+    monkeypatch.setattr(orders, "time", rules.time)
+    began = fleet.now
+    assert fleet.command(command)[0] == have_agents_died and fleet.now < began + 60
+
+
 def test_scripts_that_quit_with_code_0_on_a_signal_after_a_job_are_requeued(fleet):
     for host in fleet.start("ab"):
         host.workers[0].report("finished")
@@ -206,8 +227,10 @@ def test_a_rank_0_that_may_not_restart_is_not_started_again_for_its_export(fleet
     assert any("run the command again" in line for line in fleet.listing())
 
 
-@pytest.mark.parametrize(("name", "open_rings"), [("a", [1]), ("c", [])])
-def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, open_rings):
+@pytest.mark.parametrize(
+    ("name", "open_rings", "code"), [("a", [1], 1), ("c", [1], 0), ("c", [], 0)]
+)
+def test_a_job_of_join_outlives_the_drain_of_any_rank_but_0(fleet, name, open_rings, code):
     fleet.start("abc")
     (worker,) = fleet.hosts[name].workers
     for ring in *open_rings, 2:
@@ -218,7 +241,7 @@ def test_a_job_of_join_outlives_a_drain_that_cuts_no_export_off(fleet, name, ope
     for other in fleet.stepping:
         other.exit(0)
     fleet.wait(60)
-    assert fleet.result() == 0
+    assert fleet.result() == code
 
 
 def test_a_time_limit_past_a_job_asks_for_a_requeue_though_a_slow_drain_ends_last(fleet):

@@ -98,7 +98,7 @@ impl Ring {
         while let Some(output) = self.workers[rank].poll() {
             match output {
                 Output::Send { to, message } => self.send(rank, to.0 as usize, message),
-                Output::ReadStore => {
+                Output::ReadStore { .. } => {
                     let (version, view) = (self.store.0, Some(self.store.1.clone()));
                     let stored =
                         Stored { version, view, may_be_rolled_back: false, empty_for: None };

@@ -1,11 +1,11 @@
-# A restart on fewer hosts drops a raised limit
+# A restart dropped a raised limit
 
-**Open.** The launch succeeds, in silence, without the steps that it was asked for.
+**Found by.** A black-box check of the operator's tools at 02a09384.
 
-**Found by.** A black-box check at 02a09384.
+**How it showed.** A job that had finished at step 20 was launched with `steps=300`, and lost a host before its first save. The restart on fewer hosts said that the job had ended already, and exited 0.
 
-**How it showed.** A `Job` had finished at step 20 on two hosts, and was launched on the same two with `steps=300`. One host was lost at step 100, before any save. The agents restarted on the other. It said that the job had ended already, `job.run` returned at step 20, and the launch exited 0.
+**Cause.** Any restart on another number of workers was taken for the rerun of a finished script, while the newest checkpoint was `final`.
 
-**Cause.** `Watchdog._judge_another_size` takes any restart on another number of workers for the rerun of a finished script, if the newest checkpoint has the tag `final`. That checkpoint stays the newest until the longer run's first save. The claim that follows it in the log is not looked at, nor is a survivors' save.
+**Fix.** If a launch has claimed the folder since that checkpoint, it has decided to train on, and so do later ones.
 
-**Test.** `test_a_restart_on_fewer_workers_keeps_a_raised_limit` is expected to fail.
+**Test.** `test_a_restart_on_fewer_workers_keeps_a_raised_limit`.

@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from open_bugs import given, is_open
+from open_bugs import given
 
 SCRIPT = """
 import os, time, torch
@@ -22,7 +22,6 @@ print("ended at", job.step)
 """
 
 
-@is_open("a-restart-drops-a-raised-limit")
 def test_a_restart_on_fewer_workers_keeps_a_raised_limit(tmp_path):
     def run(workers, **variables):
         command = [sys.executable, "-m", "ringsum", "run", f"-n{workers}", sys.executable, "-c"]

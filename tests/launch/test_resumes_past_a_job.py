@@ -33,17 +33,3 @@ def test_an_ended_job_is_not_resumed_with_another_world_size_unless_that_is_acce
     assert ends_at(1, RINGSUM_RESTART_COUNT="1", SCALES="1") == {"4"}
     assert ends_at(1, RINGSUM_ACCEPT="finished") == {"4"}
     assert ends_at(1, RINGSUM_ACCEPT="steps") == {"8"}
-
-
-def test_a_restart_on_fewer_workers_keeps_a_limit_that_a_launch_has_raised(tmp_path):
-    def run(workers, steps, loss="model(batch).sum()", **variables):
-        script = SCRIPT.replace("8 // size", str(steps)).replace("model(batch).sum()", loss)
-        command = [sys.executable, "-m", "ringsum", "run", f"-n{workers}"]
-        options = {"cwd": tmp_path, "env": os.environ | variables, "text": True}
-        return subprocess.run(
-            [*command, sys.executable, "-c", script], capture_output=True, **options
-        )
-
-    assert "ended at 4" in run(2, 4).stdout
-    assert run(2, 9, "os._exit(1)").returncode
-    assert "ended at 9" in run(1, 9, RINGSUM_RESTART_COUNT="1").stdout

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from open_bugs import given, is_open
+from open_bugs import given
 
 SCRIPT = """
 import json, os, time, torch
@@ -22,7 +22,6 @@ job.run(loss, Batches(torch.ones(2000, 2), 2), steps=16, update=update, batches_
 """
 
 
-@is_open("a-skip-ignores-uneven-quotas")
 def test_a_skip_passes_over_the_next_steps_batches_though_a_worker_is_slow(tmp_path):
     def ringsum(*words):
         command = [sys.executable, "-m", "ringsum", *words]

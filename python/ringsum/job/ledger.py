@@ -225,7 +225,10 @@ class Ledger:
         if not self.to_skip:
             return
         slots, seats = np.nonzero(self.hands[:, 0, :, _EPOCH].transpose() <= self.epoch)
-        self.hands[seats[: self.to_skip], 0, slots[: self.to_skip]] = _NONE
+        # The next step's come first. An earlier release's checkpoint has no quotas.
+        quotas = np.pad(self.quotas.most, (0, len(self.seats)))
+        skipped = np.argsort(slots >= quotas[seats], kind="stable")[: self.to_skip]
+        self.hands[seats[skipped], 0, slots[skipped]] = _NONE
         if rest := max(0, self.to_skip - len(seats)):
             rest -= len(self._take(0, rest, may_list=False))
         self.to_skip = rest

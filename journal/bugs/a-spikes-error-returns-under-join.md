@@ -2,6 +2,9 @@
 
 **Fixed by [two accounts](../two-accounts.md): no step takes more than its own size allows. Only a flush that the caller asks for delivers a spike's error.** It was a known limit, which a check on real processes showed at a7a2fd91.
 
+**Steps of zeros no longer deliver it either.** At 02a09384 the ninth in a row did so by default, unless the sums went through PyTorch. A reading of the guides found that. `drains` is now off unless a job asks for it.
+The test is `test_under_join_steps_of_zeros_do_not_deliver_a_spikes_error`.
+
 **To save or stop without that,** a `join` script calls `ring.request_owed_round()`, or `ring.feed_optimizer()` once. That round delivers nothing, and the checkpoint holds the residuals' sum.
 docs/interface.md shows it, and no guide or example flushes into an optimizer. The test is `test_under_join_a_stop_by_an_owed_round_keeps_a_spikes_error_out_of_the_model`.
 

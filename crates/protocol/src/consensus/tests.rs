@@ -231,6 +231,7 @@ fn word_of_damage_outlasts_an_eviction() {
 fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage() {
     let mut a = member_a(first_view());
     a.leave(Duration::ZERO);
+    a.note_store_is_up(SECOND);
     a.commit(ResultDigest { flushed: true, ..ResultDigest::default() }, None, SECOND);
     a.tick_leaving(SECOND);
     assert!(!a.is_clear());

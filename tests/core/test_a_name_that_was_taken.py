@@ -1,0 +1,52 @@
+"""A frozen worker wakes after another process has taken its name, and has gone."""
+
+import signal
+import subprocess
+import sys
+
+import numpy as np
+from open_bugs import is_open
+from support import until
+
+SETTINGS = {"shapes": {"w": (8,)}, "workers": 2, "min_workers": 1, "heartbeat_timeout": 1}
+ONES = {"w": np.ones(8, "f4")}
+SLEEPER = f"""
+import sys, numpy as np, ringsum
+ring = ringsum.join(coordinator=sys.argv[1], state_dir=sys.argv[2], name="w1",
+                    state=[np.zeros(4)], **{SETTINGS})
+ring.allreduce({{"w": np.ones(8, "f4")}})
+print(flush=True)
+input()
+while True:
+    list(ring.catch_up())
+    ring.allreduce({{"w": np.ones(8, "f4")}})
+"""
+
+
+@is_open("a-replaced-worker-returns")
+def test_a_replaced_worker_stays_out_once_its_namesake_has_gone(job):
+    command = [sys.executable, "-c", SLEEPER, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
+        try:
+            ring = job.join("w0", state=[np.zeros(4)], **SETTINGS)
+            ring.allreduce(ONES)
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            ring.allreduce(ONES)
+
+            def take_the_name():
+                with job.join("w1", state=[np.zeros(4)], **SETTINGS) as namesake:
+                    list(namesake.catch_up())
+                    until(lambda: "w1" in namesake.allreduce(ONES).members)
+
+            taking = job.start(take_the_name)
+            until(lambda: "w1" in ring.allreduce(ONES).members)
+            taking.result()
+            ring.allreduce(ONES)
+            sleeper.send_signal(signal.SIGCONT)
+            sleeper.stdin.write(b"\n")
+            sleeper.stdin.flush()
+            while sleeper.poll() is None:
+                assert ring.allreduce(ONES).members == ("w0",)
+        finally:
+            sleeper.kill()

@@ -16,6 +16,8 @@ Five bugs came of that. Three filled the disk, one lost half of a checkpoint of 
 
 A series is the names that differ only in their numbers. That is a guess, but it decides only when a spare copy is freed. Names with no series fall back on the second option.
 
+The first form hid one file of each series, and so [lost a checkpoint in numbered parts](bugs/numbered-parts-lose-their-fallback.md). Now a file is deleted outright only if it differs from the newest removed one in every number in which that differs from the series' last save. In doubt it is hidden.
+
 ## What is left
 
 Two torn saves in a row still lose the good one, since nothing can tell them from whole ones. These options were weighed by reading, and only the last was built.

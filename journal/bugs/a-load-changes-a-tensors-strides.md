@@ -8,9 +8,9 @@
 
 **Cause.** The header had no order of dimensions.
 
-**Fix.** The header has it, and `requires_grad`, for each tensor or array that a load makes anew: an optimizer's, one that has entered a dict or a list, and a `ByValue` object's. A moment that is laid out like its parameter records nothing, and follows the parameter.
+**Fix.** The header has it, and `requires_grad`, for each tensor or array that a load makes anew: an optimizer's, and one that has entered a dict or a list. A moment that is laid out like its parameter records nothing, and follows the parameter.
 
-Nothing is recorded for a module's tensors or an undeclared object's, since their own load may keep other strides, and the workers' headers must be equal. So a buffer that a task replaces by a column-major one of the same shape still comes back with its first strides.
+Nothing is recorded for a module's tensors or those of an object with a `load_state_dict` of its own, since their own load may keep other strides, and the workers' headers must be equal. So a buffer that a task replaces by a column-major one of the same shape still comes back with its first strides.
 
 **Cost.** One more copy of each such tensor in a load. The format gains an optional entry.
 

@@ -8,7 +8,7 @@
 
 **Cause.** After an unchecked save, every removed file was hidden.
 
-**Fix.** Only the newest removed file of a series is hidden, and never one that is hidden already. The writer remembers which save it stands behind, and removes it when that save's series has a later one, or that save has gone. A failed removal stops no other. See [the decision](../removals-after-an-unchecked-save.md).
+**Fix.** Of the removed files, those of the newest checkpoint are hidden, and never one that is hidden already. The writer remembers which save it stands behind, and removes it when the next checkpoint begins, or that save has gone. A failed removal stops no other. See [the decision](../removals-after-an-unchecked-save.md).
 
 **Cost.** A restart forgets what was hidden in other folders than its own saves', so it can leave one file of each series.
 

@@ -150,6 +150,28 @@ def test_a_checkpoint_of_two_files_keeps_both_of_the_one_before(tmp_path):
     assert stored(tmp_path) == ["moments2", "moments3", "weights2", "weights3"]
 
 
+@pytest.mark.parametrize("name", ["s{step}-{part}-of-2", "s{step}/rank{part}", "r{part}-s{step}"])
+@pytest.mark.parametrize("with_part", [1, 2])
+def test_a_checkpoint_of_numbered_parts_keeps_all_of_the_one_before(tmp_path, name, with_part):
+    writer = Writer("w0")
+    for step in 1, 2, 3, 4:
+        old = [tmp_path / name.format(step=step - 1, part=part) for part in (1, 2)]
+        for part in 1, 2:
+            path = tmp_path / name.format(step=step, part=part)
+            writer.save(file_of(f"{step}{part}"), path)
+            if part == with_part:
+                writer.remove(old, spare_last_save=True)
+    assert stored(tmp_path) == ["31", "32", "41", "42"]
+
+
+def test_numbered_parts_that_each_remove_their_forerunner_keep_them_all(tmp_path):
+    writer = Writer("w0")
+    for step in 1, 2, 3:
+        for part in 1, 2:
+            saved_by(writer, tmp_path / f"s{step}-{part}", [tmp_path / f"s{step - 1}-{part}"])
+    assert stored(tmp_path) == ["s2-1", "s2-2", "s3-1", "s3-2"]
+
+
 def test_names_of_no_series_keep_one_previous_file_each(tmp_path):
     writer = Writer("w0")
     for old, new in pairwise("abcdef"):

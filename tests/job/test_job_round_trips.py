@@ -16,7 +16,7 @@ from ringsum.core.errors import BROKEN
 from ringsum.job import load_checkpoint
 from ringsum.job.state import State
 from ringsum.tools.export import Part
-from ringsum.torch import InPlace, JobError, Unsupported
+from ringsum.torch import ByValue, InPlace, JobError, Unsupported
 from safetensors.torch import load_file
 from torch import nn
 
@@ -57,6 +57,37 @@ def test_a_new_tensor_or_array_comes_back_with_its_strides(order):
     ours, array = copied(tensor), copied(tensor.numpy())
     assert ours.equal(tensor) and ours.stride() == tensor.stride()
     assert (array == tensor.numpy()).all() and array.strides == tensor.numpy().strides
+
+
+class Whitening:
+    def __init__(self, basis, loaded):
+        self.basis, self.loaded = basis, loaded
+
+    def state_dict(self):
+        return {"basis": self.basis}
+
+    def load_state_dict(self, state):
+        self.basis = self.loaded(state["basis"])
+
+
+def whitening_after_a_copy(loaded):
+    theirs, ours = Whitening(torch.randn(3, 3).T, loaded), Whitening(torch.eye(3), loaded)
+    copy(state_with(part=ByValue(theirs)), state_with(part=ByValue(ours)))
+    return theirs.basis, ours.basis
+
+
+def test_an_object_whose_load_changes_strides_has_the_jobs_header():
+    assert torch.equal(*whitening_after_a_copy(torch.Tensor.contiguous))
+
+
+@is_open("a-load-changes-a-tensors-strides")
+def test_an_object_with_its_own_load_is_handed_its_strides():
+    theirs, ours = whitening_after_a_copy(lambda basis: basis)
+    assert ours.stride() == theirs.stride()
+
+
+def test_a_block_sparse_tensor_comes_back_with_its_values():
+    assert copied(torch.eye(4).to_sparse_bsr((2, 2))).to_dense().equal(torch.eye(4))
 
 
 def test_a_new_tensor_comes_back_needing_its_gradient():

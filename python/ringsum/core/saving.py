@@ -17,7 +17,7 @@ from ringsum.core.awaiting import Check, fill, is_confirmable, read_back
 from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error, SaveFailed, SettingError, WorkerLost
 from ringsum.core.lineage import Lineage, is_outgrown
-from ringsum.core.previous import Removed, newest_of_each_series, previous_of
+from ringsum.core.previous import Removed, previous_of
 
 logger = logging.getLogger("ringsum")
 
@@ -124,7 +124,7 @@ class Writer:
         chosen = [name for name in local_paths(paths) if not _overlaps(Path(name), spared)]
         named = [_entry(Path(name)) for name in chosen]
         others = (each for each in named if not _overlaps(each, self._last_save))
-        to_keep = set() if self._is_confirmed else newest_of_each_series(others)
+        to_keep = set() if self._is_confirmed else self._removed.worth_keeping(others)
         last = [*map(_entry, self._last_save)]
         named = self._removed.needless(last[0] if spared else None, named) + named
         due = [*filter(os.path.lexists, dict.fromkeys([*named, *self._put_off]))]
@@ -206,6 +206,8 @@ class Writer:
         draft.publish()
         self._written.update(stamps)
         self._last_save, self._is_confirmed = [*moves], is_confirmed
+        for each in moves:
+            self._removed.note_save(_entry(each))
         for copies in (self._amended.get(entry, []) for entry in stamps):
             for old in filter(os.path.lexists, copies[:-_AMENDED_KEPT]):
                 draft.take(old)

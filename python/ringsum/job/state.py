@@ -84,11 +84,15 @@ class State:
         return json.dumps(codes).encode(), listed
 
     def _made_anew(self, name: str) -> Callable[[Any], bool]:
-        """Which of an object's tensors a load hands over, and neither fills nor lays out itself."""
+        """Which of an object's tensors a load hands over, and neither fills nor lays out itself.
+
+        The script's own load may lay them out anew, and the workers' headers must stay equal.
+        """
         each = self._objects[name]
         if name in self._origins:
             return lambda part: not self._origins[name].has(part)
-        if isinstance(optimizer := bare(each), Optimizer):
+        optimizer = bare(each)
+        if getattr(type(optimizer), "load_state_dict", None) is Optimizer.load_state_dict:
             laid_out = {
                 id(moment)
                 for parameter, moments in optimizer.state.items()
@@ -97,7 +101,7 @@ class State:
                 if isinstance(moment, Tensor) and moment.stride() == parameter.stride()
             }
             return lambda part: id(part) not in laid_out and not isinstance(part, nn.Parameter)
-        return lambda _: isinstance(each, ByValue) and not isinstance(bare(each), nn.Module)
+        return lambda _: False
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
         is_exposed = isinstance(tensor := packer.tensors[path], nn.Parameter)

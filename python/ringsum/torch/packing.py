@@ -106,7 +106,13 @@ class Packer:
                 layout.append(self.encode(places, _in(path, _PLACES)))
         else:
             kind, tensor = "tensor", value.to_dense()
-        if not layout and (traits := _traits_of(value)) and self._is_made_anew(value):
+        is_strided = kind == "array" or value.layout == torch.strided
+        if (
+            not layout
+            and is_strided
+            and (traits := _traits_of(value))
+            and self._is_made_anew(value)
+        ):
             layout = [traits]
         self.tensors[path] = tensor
         return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu, *layout]

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use ringsum_engine::HELD_CHUNK;
 
-use super::handing::Departure;
 use super::loading::{restore, settle_ignored_load};
 use super::{Level, Outcome, Worker};
 use crate::backend::Backend;
@@ -170,8 +169,7 @@ impl Call {
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
             Goal::Leave { stays_until, .. } => {
-                let step = worker.delivery.seen.step;
-                worker.departure.get_or_insert(Departure { step, has_missed_gradients: false });
+                worker.depart();
                 worker.consensus.leave(stays_until);
                 relay(worker, now);
             }

@@ -9,12 +9,13 @@ use crate::decide::Proposal;
 use crate::error::Error;
 use crate::handover::Parts;
 use crate::history::shard::Shard;
-use crate::view::{ResidualVersion, RingId, WriteOff};
+use crate::view::{ResidualVersion, RingId};
 
-/// The caller's model, which has stood still since it called `leave`.
+/// What has happened since the caller called `leave`, when its model came to a stand.
 #[derive(Clone, Copy)]
 pub(super) struct Departure {
-    pub step: u64,
+    /// Our own, as of that call.
+    write_offs: usize,
     /// A later step has had some, or a copy hides whether one has.
     pub has_missed_gradients: bool,
 }
@@ -50,10 +51,20 @@ impl<B: Backend> Worker<B> {
             || leavers.any(|it| self.consensus.parts_left(it) == Parts::NONE)
     }
 
+    pub(super) fn depart(&mut self) {
+        let write_offs = self.own_write_offs();
+        self.departure.get_or_insert(Departure { write_offs, has_missed_gradients: false });
+    }
+
+    fn own_write_offs(&self) -> usize {
+        self.write_offs().filter(|lost| lost.worker == self.consensus.me().name).count()
+    }
+
     /// Has a view announce that the leave which follows gives up part of our residual.
     pub fn disinherit(&mut self, why: &str) {
         let (worker, ring) = (self.consensus.me().name.clone(), self.consensus.view().ring.number);
         let step = self.delivery.seen.step;
+        self.depart();
         self.watch.list_damage(worker.clone(), (step, ring), why, &mut self.outbox);
         self.consensus.propose(Proposal::Damaged { worker, ring, step: Some(step) });
     }
@@ -73,8 +84,7 @@ impl<B: Backend> Worker<B> {
                 false => Ok(false),
             };
         }
-        let is_since = |lost: &&WriteOff| self.departure.is_some_and(|it| lost.step >= it.step);
-        let has_lost = self.write_offs().filter(is_since).any(|lost| lost.worker == *me);
+        let has_lost = self.departure.is_some_and(|it| self.own_write_offs() > it.write_offs);
         Ok(consensus.is_clear() && !has_lost && !consensus.has_left_too_few())
     }
 

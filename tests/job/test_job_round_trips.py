@@ -14,9 +14,10 @@ from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.core.errors import BROKEN
 from ringsum.job import load_checkpoint
+from ringsum.job.manifest import Manifest
 from ringsum.job.state import State
 from ringsum.tools.export import Part
-from ringsum.torch import ByValue, InPlace, JobError, Unsupported
+from ringsum.torch import Batches, ByValue, InPlace, JobError, Unsupported
 from safetensors.torch import load_file
 from torch import nn
 
@@ -154,6 +155,24 @@ def test_a_buffer_that_a_task_has_made_anew_comes_back(first, later):
     copy(unchanged, ours)
     torch.testing.assert_close(other[0].mean, first)
     assert "new" not in other.state_dict()
+
+
+def test_buffers_that_a_task_has_added_come_back_in_their_order():
+    model, other = nn.Linear(2, 2), nn.Linear(2, 2)
+    states = state_with(model), state_with(other)
+    for name in "mean", "istd":
+        model.register_buffer(name, torch.rand(2))
+    copy(*states)
+    assert [*other.state_dict()] == [*model.state_dict()]
+
+
+def test_an_evaluation_may_resume_with_smaller_batches_by_duration():
+    def manifest(most):
+        scored = Batches.by_duration(torch.arange(50.0), np.linspace(1, 10, 50), most)
+        return Manifest(Batches(torch.zeros(4), 2), [], {"valid": scored})
+
+    (ours := manifest(20)).load_state_dict(manifest(40).state_dict())
+    assert not ours.resume()
 
 
 class Prior:

@@ -22,8 +22,12 @@ class LateBuffers:
         return sorted(k for k in now | self._first if now.get(k) != self._first.get(k))
 
     def make_like(self, saved: Mapping[str, Tensor], theirs: Iterable[str]) -> None:
-        """Before `saved` is loaded. `theirs` are the `names` of the module that gave it."""
-        for name in dict.fromkeys([*theirs, *self.names()]):
+        """Before `saved` is loaded. `theirs` are the `names` of the module that gave it.
+
+        They are made in its order, since all workers must save the same bytes.
+        """
+        late = {*theirs, *self.names()}
+        for name in [*filter(late.__contains__, saved), *late.difference(saved)]:
             path, _, key = name.rpartition(".")
             try:
                 self._module.get_submodule(path).register_buffer(key, saved.get(name))

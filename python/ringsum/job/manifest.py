@@ -30,8 +30,7 @@ class Manifest:
         self._ours: dict[str, Any] = {"ids": source.ids} if source.ids else {}
         if (contents := source.contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
-        firsts = {name: each.sources[0] for name, each in (scored or {}).items()}
-        self._ours["scored"] = {name: digest_of([it.facts, it.ids]) for name, it in firsts.items()}
+        self._ours["scored"] = {name: _items_of(each) for name, each in (scored or {}).items()}
         self._jobs = self._launch = self._ours
         """That of the state, and the one before the last load."""
 
@@ -65,6 +64,12 @@ class Manifest:
                     f"To go on all the same, set RINGSUM_ACCEPT=data.{name}"
                 )
         return _differ(self._launch, saved)
+
+
+def _items_of(data: Data) -> str:
+    """A digest that leaves out how they are batched."""
+    source = data.sources[0]
+    return digest_of([{k: v for k, v in source.facts.items() if k != "durations"}, source.ids])
 
 
 def _differ(ours: Mapping[str, Any], theirs: Mapping[str, Any]) -> bool:

@@ -179,6 +179,7 @@ class TableTop:
             sums["(loss)"] += heard[name][1]["(loss)"]
         skipped = tuple(name for name in self.workers if name not in self.played)
         report = SimpleNamespace(seconds=0, error=0, residual=0, split={})
+        report._raw = SimpleNamespace(error_shares=())
         step = Step(0, tuple(self.played), sums, report, skipped, notes=written)
         if not all(self.workers[name].exchange.is_finite() for name in self.played):
             step = BadInput("a gradient is not finite", "", "")

@@ -20,7 +20,6 @@ In each table, what is still open comes first, by class. A test that is marked a
 | B1, [K1](archive/bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Left: a second torn save costs the last good one, and a function that writes only one process's shards is put in place; xfail `test_two_torn_saves_in_a_row_cost_no_good_one` |
 | [B6](handing-over-a-residual.md) | A warned worker's residual is written off if its grace ends first, if an heir cannot reach it, or on Ctrl-C in `leave()` | loss | known | **open**: Not tried; no test |
 | B11, [a false word on the dead](a-quorum-that-follows-the-ring.md) | Two sides commit if `ringsum hosts --gone` names a majority that lives, and the store then loses that word while they are still cut off | wrong | new | **open**: A lease on the word would close it, and was rejected only for its cost; xfail `one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it` |
-| B2, [qwen3 under its tp plan](bugs/qwen3s-plan-miscounts-micro-batches.md) | Under Hugging Face's `tp_plan`, Qwen3's norms count a step's earlier micro-batches once for each process, in silence | wrong | new | **open**: A plain loop gives the same bits, but a `Job` owns the passes and could set `.grad` aside between them. Not tried. `test_stock_qwen3_under_its_tp_plan_miscounts_the_first_of_two_micro_batches` shows it |
 | [B3](meshes.md) | With `torch.compile` on each block, a tensor-parallel transformer's gradients are 35% off, with or without ringsum | wrong | known | **open**: Not traced; no test |
 | [B13](comparing-data.md) | A resume misses a changed `collate`, or other files under the same ids. A low `min_items` also turns off the comparison of first batches | wrong | known | **open**: Not tried; no test |
 | [B24](archive/bugs/a-load-parts-a-list-under-two-keys.md) | State that shares memory through a view or an object is parted by a resume that comes before its first write | wrong | known | **open**: Not tried; no test |

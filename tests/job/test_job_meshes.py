@@ -217,6 +217,32 @@ class NormsItsHeads(Transformer):
         return model
 
 
+class SumsItsNormsGradient(NormsItsHeads):
+    """As Hugging Face's `tp_plan` does, by a hook that the first forward pass adds."""
+
+    def make_optimizer(self):
+        optimizer, norm = super().make_optimizer(), self.model.blocks[1].attention.head_norm
+
+        def add_hook(*_):
+            group = self.options["replica"]["tp"].get_group()
+            norm.weight.register_post_accumulate_grad_hook(
+                lambda weight: dist.all_reduce(weight.grad, group=group)
+            )
+            first_pass.remove()
+
+        if not self.is_replay:
+            first_pass = norm.register_forward_pre_hook(add_hook)
+        return optimizer
+
+
+@pytest.mark.parametrize("two_rounds", [False, True])
+def test_a_hook_that_sums_over_a_team_counts_each_micro_batch_once(replicas, two_rounds):
+    script = variant(SumsItsNormsGradient, micro_batches=3, two_rounds=two_rounds)
+    crew = replicas(script, "tp=2", 1, 2).ends()
+    check_each_item_once(crew, 1, ITEMS)
+    check_scores(crew)
+
+
 class ShardsOverAll(Transformer):
     def make_optimizer(self):
         optimizer = super().make_optimizer()

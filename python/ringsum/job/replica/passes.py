@@ -22,6 +22,7 @@ from ringsum.job.loaders import Loaders, Read
 from ringsum.job.notes import Note
 from ringsum.job.order import Reordered
 from ringsum.job.replica.draws import drawing_whole
+from ringsum.job.replica.own_gradients import OwnGradients
 from ringsum.job.replica.teams import Teams
 from ringsum.job.tasks import Tasks
 from ringsum.job.training import Training, are_finite, marks_of_gradients, total_of
@@ -209,6 +210,8 @@ class ShardedTraining(Training):
         units = fsdp.units(self._recipe.modules.values())
         reduced = {p for each in units for p, ranks in fsdp.meshes_of(each).items() if ranks[1:]}
         self._unreduced = [each for each in self._recipe.parameters.values() if each not in reduced]
+        plain = (each for each in self._unreduced if self._teams.group and not is_dtensor(each))
+        self._own_gradients = OwnGradients(plain)
         self._uncompared = dict(self._recipe.parameters if self._teams.group else {})
 
     def work(self, exchange: Exchange, loaders: Loaders, note: Note) -> dict[str, Array]:
@@ -283,6 +286,7 @@ class ShardedTraining(Training):
         try:
             with (
                 self._passes.one(batch, is_scored=False, is_own=lender is None),
+                self._own_gradients.in_pass(),
                 ExitStack() as hooks,
             ):
                 for each in (each for each in self._unreduced if each.requires_grad):
@@ -312,6 +316,7 @@ class ShardedTraining(Training):
         loss = loss.full_tensor() if is_dtensor(loss) else loss
         self._passes.check_reduced()
         self._passes.meet(_BACKWARD)
+        self._own_gradients.after_forward()
         return loss, weight if self._counts(batch) else 0.0
 
     def _counts(self, batch: BatchId) -> bool:

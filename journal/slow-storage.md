@@ -10,7 +10,7 @@ Only a member that has finished the same work calls another late, after the dead
 
 | stage | who judges | the blind way out |
 |---|---|---|
-| A resume | Nobody votes. A member that has read a slice, and is idle, also reads the files of one more neighbour after each such wait. So no member ever has more than four reads under way. | An idle member that has read no slice helps one neighbour. Files go to members in a row, so there are at most two of those. |
+| A resume | Nobody votes. A member that has read a slice, and is idle, also reads the files of one more neighbour after each such wait. So no member ever has more than four reads under way. | An idle member that has read no slice helps one neighbour. Files go to members in a row, so there are at most two of those. After a tenth of `RINGSUM_SAVE_OVERDUE` one member half way round helps too, and three more at doubling times. |
 | A save | The writers, once the hashes agree. | If fewer than two writers are left, the others judge after a tenth of `RINGSUM_SAVE_OVERDUE`. |
 | A confirmation or claim | Those that were asked. One that is getting answers holds the vote off. | Two more are asked after a deadline, which doubles each time. |
 
@@ -33,6 +33,6 @@ One run each, with the deadline at a twentieth of its default, except for the ne
 
 ## Limits
 
-- If a file's reader and its neighbour both hang, and no member has read a slice, the resume fails as overdue.
+- If every member with a slice to read hangs, and their next neighbour too, the resume loses 90 s or more. The first form of this rule had no far helpers, and [failed there](bugs/hung-neighbours-fail-a-resume.md).
 - A save is made again if a writer and its spare both die before either has written. When a third of the workers die at once, that is nearly certain.
 - None of this was run on 1,000 workers.

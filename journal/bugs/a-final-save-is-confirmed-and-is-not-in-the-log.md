@@ -1,5 +1,7 @@
 # A save was confirmed that the folder did not have
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** A job lost its quorum briefly, and was later suspended. Meanwhile a launch was refused for its config. The woken job logged step 273 as `final` and exited 0, and the folder had step 20. `ringsum save` was misreported alike.

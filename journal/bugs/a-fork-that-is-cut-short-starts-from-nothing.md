@@ -1,5 +1,7 @@
 # A fork that was cut short started from nothing
 
+**Fixed.**
+
 **Found by.** Reading, and then the random test of folders.
 
 **How it showed.** A fork failed between its two entries of the log. It could not be made again, and a launch in its folder started at step 0.

@@ -1,5 +1,7 @@
 # A full disk under TensorBoard's folder cost the whole log
 
+**Fixed.**
+
 **Found by.** The check of promises under full disks (`job_full` 621868747).
 
 **How it showed.** The job finished with 46 steps missing from its log, also for a function beside the folder.

@@ -1,5 +1,7 @@
 # The lease would throttle a versioned bucket
 
+**Fixed.**
+
 **Found by.** Reading the storage code against a job of several weeks. It was never seen on a real bucket.
 
 **Cause.** The lease rewrote one key every second. S3 documents that it throttles a bucket with a key that has millions of versions.

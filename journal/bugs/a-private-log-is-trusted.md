@@ -1,4 +1,6 @@
-# Partly open: a launch trusts a log that only one worker sees
+# A launch trusts a log that only one worker sees
+
+**Partly fixed.**
 
 **Found by.** Reading, and then a simulated run.
 

@@ -1,5 +1,7 @@
 # A purge by last use locked the folder
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** After a purge of files that had not been read for 30 days, launches and `export` were refused: "entry 14 is missing".

@@ -1,5 +1,7 @@
 # A restart dropped a raised limit
 
+**Fixed.**
+
 **Found by.** A black-box check of the operator's tools at 02a09384.
 
 **How it showed.** A job that had finished at step 20 was launched with `steps=300`, and lost a host before its first save. The restart on fewer hosts said that the job had ended already, and exited 0.

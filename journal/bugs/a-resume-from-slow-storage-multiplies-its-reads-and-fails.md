@@ -1,5 +1,7 @@
 # A resume from slow storage multiplied its reads, and failed
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** A bucket sent the checkpoint in 295 s. All eight workers failed as overdue at 900 s, when it had sent three checkpoints' worth. By reading, a worker that joined during a resume also failed after 100 s on one file.

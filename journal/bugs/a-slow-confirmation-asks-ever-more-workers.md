@@ -1,5 +1,7 @@
 # A slow confirmation asked ever more workers
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** On a bucket with 12 requests a second, a save of 16 workers made 266 requests and not 95, and held training for 22 s and not 8.

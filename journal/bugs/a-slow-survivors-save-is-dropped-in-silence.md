@@ -1,5 +1,7 @@
 # A slow survivors' save was dropped in silence
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** A healthy bucket needed 280 s. The agents killed the uploading survivor after 178 s, and the job went back from step 80 to 58.

@@ -1,5 +1,7 @@
 # A survivor could be its own witness
 
+**Fixed.**
+
 **Found by.** Reading the code against the documents of S3 and NFS.
 
 **How it showed.** Only in a simulated run. A survivor whose bits differed from the other's marked its own save as agreed.

@@ -1,5 +1,7 @@
 # A survivors' checkpoint went though `keep` covered it
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** With `keep=3`, the first save after a resume from a survivors' save deleted that one. A fork of it lost its starting point likewise.

@@ -1,5 +1,7 @@
 # Newcomers made a slow save upload itself again
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** A job grew from two workers to four during a save of 36 s. The save was given up twice, and was unconfirmed after 105 s.

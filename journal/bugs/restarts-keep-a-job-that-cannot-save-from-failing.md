@@ -1,5 +1,7 @@
 # Restarts kept a job that could not save from failing
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** On a read-only disk, with a limit of 20 s and a restart every 5 s, the job was still training after 60 s.

@@ -1,5 +1,7 @@
 # Restarts put off a timed save for ever
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** With `save_every="30s"`, and one of three workers restarted every 8 s, the job made 1,594 steps and never saved.

@@ -1,4 +1,6 @@
-# Partly open: some survivors cannot save
+# Some survivors cannot save
+
+**Partly fixed.**
 
 **Found by.** Reading the limits of [the survivors' save](../the-survivors-save.md) against a real day.
 

@@ -1,5 +1,7 @@
 # Survivors' saves filled the disk
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** One of two workers froze six times between two checkpoints. The other saved each time, and the job's next save failed for lack of room.

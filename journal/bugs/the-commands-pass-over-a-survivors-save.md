@@ -1,5 +1,7 @@
 # The commands passed over a survivors' save
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** The survivors had saved step 245, and `checkpoints`, `export` and `fork` took step 44 in silence. After a rollback to 44, the next launch deleted step 245. `export --tag best` gave an older model than the one that a launch then kept.

@@ -1,5 +1,7 @@
 # The survivors' save kept restarts from their copy
 
+**Fixed.**
+
 **Found by.** A black-box check of saves at 02a09384.
 
 **How it showed.** With a bucket that took 100 s, the ring stepped 95 s after its lost workers were back.

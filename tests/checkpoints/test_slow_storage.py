@@ -84,6 +84,17 @@ def test_a_resume_outlasts_neighbours_whose_mounts_hang(launch, monkeypatch, hun
     assert_at(hurry(run.reach("Loading")).start()[0].arrays, 10)
 
 
+@pytest.mark.parametrize(("workers", "hung"), [(7, 3), (9, 5)])
+def test_a_resume_outlasts_a_host_that_hangs_with_all_the_readers(launch, workers, hung):
+    launch(1).start().save(10).close()
+    run = launch(workers)
+    for rank in range(hung):
+        run[rank].mount.hang(lambda verb, name: "safetensors" in name)
+    for worker in hurry(run.reach("Loading")):
+        worker.checkpoints._member.overdue = 15
+    assert_at(run.start()[0].arrays, 10)
+
+
 def test_a_worker_that_joins_a_resume_waits_for_slow_storage(
     launch,
     gate,

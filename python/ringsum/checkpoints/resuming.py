@@ -25,6 +25,8 @@ CARRIER = "~(checkpoint)"
 _FEWEST_VALUES = 1 << 13
 _ROW_BYTES = 16 << 10
 _READ_AHEAD = 4
+_FAR_HELPERS = 0.5, 0.75, 0.25, 0.875
+"""How far round the crew each is from the reader."""
 _SENDERS = 32
 _WITNESSES = 3
 
@@ -81,26 +83,33 @@ class Loading(Stage):
             self._reads = {}
             return
         self._reads = {n: read for n, read in self._reads.items() if not self._is_whole(n)}
-        self._reach_further()
 
         def distance(file: File) -> int:
             return (places[name] - places[self.readers[file.number]]) % len(places)
 
-        unread = (f for f in owed if f.number not in self._reads and f.number not in self._held)
+        unread = [f for f in owed if f.number not in self._reads and f.number not in self._held]
+        self._reach_further(distance(unread[0]) if unread else 0, len(places))
         for file in sorted((f for f in unread if distance(f) < self._reach), key=distance):
-            if len(self._reads) < _READ_AHEAD or not file.number:  # All others wait for the index.
+            is_blind = distance(file) and self._took is None
+            # All other files wait for the index, so there is always room for that.
+            if len(self._reads) < (1 if is_blind else _READ_AHEAD) or not file.number:
                 self._reads[file.number] = background.start(self._read, file)
 
-    def _reach_further(self) -> None:
+    def _reach_further(self, first: int, members: int) -> None:
         """Only an idle member does, so storage that is slow for all gets no more requests.
 
-        One that has read no slice cannot tell slow from hung, and helps only its neighbour.
+        One that has read no slice cannot tell slow from hung, and helps only its neighbour. All of
+        a host may hang, so a few far from the reader of the `first` missing file later help too.
         """
         now = time.monotonic()
         if not all(read.done() for read in self._reads.values()):
             self._busy_at = now
         elif now - max(self._busy_at, self.since) > self.patience(self._took or 0.0):
-            self._reach, self._busy_at = 2 if self._took is None else self._reach + 1, now
+            reach = 2 if self._took is None else self._reach + 1
+            for turn, part in enumerate(_FAR_HELPERS):
+                is_due = now - self.since > self.blind_patience * 2**turn
+                reach = max(reach, first + 1) if is_due and first == int(members * part) else reach
+            self._reach, self._busy_at = max(self._reach, reach), now
 
     def _able(self) -> list[str]:
         """Sick members help only if a well one would otherwise be alone."""

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script
+from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.failures import Failures
 from ringsum.job.ledger import Ledger
@@ -20,9 +21,9 @@ class Crowd:
         self.ledger = Ledger(self.catalogue, 1, 1, 1)
         self.ledger.seat(self.names, self.names, 0)
         log = SimpleNamespace(add=lambda dropped, warning: self.dropped.append(dropped.unit))
-        self.failures, self.rounds = Failures(100, log), 0
+        self.failures, self.rounds = Failures(100, Course(step=1), log), 0
 
-    def round(self, units, is_unreadable=False, is_blameless=False, is_proven=True):
+    def round(self, units, is_unreadable=False, is_blameless=False):
         """Those batches fail, each on another worker than last time, and no batch counts."""
         self.rounds, reports = self.rounds + 1, {}
         for at, unit in enumerate(units):
@@ -32,8 +33,7 @@ class Crowd:
                 is_blameless,
             )
             reports[name] = self.failures.report(name, self.catalogue, failed)
-        terms = {"has_good_ones": False, "is_proven": is_proven}
-        self.failures.judge(self.catalogue, reports, self.ledger, **terms)
+        self.failures.judge(self.catalogue, reports, self.ledger, has_good_ones=False)
         return reports
 
 
@@ -48,9 +48,10 @@ def test_many_second_opinions_in_one_round_are_no_streak(workers, is_training):
 @pytest.mark.parametrize("workers", [3, 1000])
 def test_a_script_that_fails_on_good_batches_too_soon_ends_the_job(workers):
     crowd = Crowd(workers)
+    for _ in range(15):
+        crowd.round(range(workers), is_blameless=True)
     with pytest.raises(JobError, match="the script's or the model's"):
-        for _ in range(6):
-            crowd.round(range(workers), is_blameless=True)
+        crowd.round(range(workers), is_blameless=True)
     assert not crowd.dropped
 
 

@@ -47,4 +47,4 @@ def test_a_matrix_of_four_rows_gets_15x(job):
     before = rings[0].bytes_sent + rings[1].bytes_sent
     for _ in range(20):
         summed(job, rings, rng.standard_normal((2, 4, 8192), "f4"))
-    assert 20 * 2 * 4 * 4 * 8192 > 15 * (rings[0].bytes_sent + rings[1].bytes_sent - before)
+    assert 15 * (rings[0].bytes_sent + rings[1].bytes_sent - before) < 20 * 2 * 4 * 4 * 8192

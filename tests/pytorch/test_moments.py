@@ -85,6 +85,21 @@ def test_the_update_may_make_the_step_in_a_closure(trained):
     assert abs(excess(*trained(step=step))) < 0.1
 
 
+def test_a_compiled_update_is_corrected_as_a_plain_one_is(wrap):
+    def train(prepare):
+        optimizer = Adam((module := layer()).parameters())
+        model, update = wrap(module, optimizer), prepare(lambda: optimizer.step())
+        for step in range(3):
+            optimizer.zero_grad()
+            loss(model, 0, step).backward()
+            update()
+        model.close()
+        return optimizer.state[module.weight]["exp_avg_sq"]
+
+    compiled = train(lambda it: torch.compile(it, backend="eager"))
+    torch.testing.assert_close(compiled, train(lambda it: it), rtol=1e-4, atol=0)
+
+
 def test_passes_that_are_each_summed_are_corrected_as_one(trained):
     def step(model, optimizer, rank, number):
         optimizer.zero_grad()
@@ -117,8 +132,7 @@ def test_each_of_two_optimizers_that_apply_one_step_is_corrected(trained):
 def test_a_loss_scale_and_the_steps_that_it_skips_change_nothing(wrap, fused):
     def train(scaler, factors):
         optimizer = Adam((module := layer()).parameters(), fused=fused)
-        with torch.enable_grad():
-            model = wrap(module, optimizer, scaler=scaler)
+        model = wrap(module, optimizer, scaler=scaler)
         for step, factor in factors:
             optimizer.zero_grad()
             scaler.scale(loss(model, 0, step)).backward()

@@ -1,7 +1,7 @@
 """Made the folder `owing-02a09384` beside it, with `pause` and two workers of that release.
 
 Every gradient is the same, and the job adds up what it is given. So what is missing from that total
-is what the job owes. At the pause, that is mostly the holdback, which this release lacks under Adam.
+is what the job owes. At the pause that is mostly the holdback, which Adam no longer gets.
 """
 
 import sys

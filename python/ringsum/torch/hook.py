@@ -331,7 +331,7 @@ def _as_in_a_bucket(parameter: Tensor, values: Tensor) -> Tensor:
     """DDP lays a gradient out as its parameter is, and shows it to a hook as if contiguous."""
     if parameter.is_contiguous():
         return values
-    order = sorted(range(parameter.ndim), key=lambda side: -parameter.stride(side))
+    order = sorted(range(parameter.ndim), key=lambda side: -parameter.stride()[side])
     is_dense = parameter.permute(order).is_contiguous()
     return values.permute(order).reshape(parameter.shape) if is_dense else values
 

@@ -17,12 +17,12 @@ In each table, what is still open comes first, by class. A test that is marked a
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
 | B5, [K6](archive/bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**: Fixed for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. Left: a resume from saves that come more often than every 1,000 steps or 25 minutes, a discarded step, and (B23) a lost or rebooted machine or a load. `tests/pytorch/test_stock_feedback.py` shows the first |
-| B1, [K1](archive/bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Left: a second torn save costs the last good one, and a function that writes only one process's shards is put in place; xfail `test_two_torn_saves_in_a_row_cost_no_good_one` |
+| B1, [K1](bugs/two-torn-saves-cost-the-good-one.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Left: a second torn save costs the last good one, and a function that writes only one process's shards is put in place; xfail `test_two_torn_saves_in_a_row_cost_no_good_one` |
 | [B6](handing-over-a-residual.md) | A warned worker's residual is written off if its grace ends first, if an heir cannot reach it, or on Ctrl-C in `leave()` | loss | known | **open**: Not tried; no test |
 | B11, [a false word on the dead](a-quorum-that-follows-the-ring.md) | Two sides commit if `ringsum hosts --gone` names a majority that lives, and the store then loses that word while they are still cut off | wrong | new | **open**: A lease on the word would close it, and was rejected only for its cost; xfail `one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it` |
 | [B3](meshes.md) | With `torch.compile` on each block, a tensor-parallel transformer's gradients are 35% off, with or without ringsum | wrong | known | **open**: Not traced; no test |
-| [B13](comparing-data.md) | A resume misses a changed `collate`, or other files under the same ids. A low `min_items` also turns off the comparison of first batches | wrong | known | **open**: Not tried; no test |
-| [B24](archive/bugs/a-load-parts-a-list-under-two-keys.md) | State that shares memory through a view or an object is parted by a resume that comes before its first write | wrong | known | **open**: Not tried; no test |
+| [B13](bugs/a-resume-misses-other-data-under-the-same-ids.md) | A resume misses a changed `collate`, or other files under the same ids. A low `min_items` also turns off the comparison of first batches | wrong | known | **open**: Not tried; xfail `test_a_resume_notices_other_data_under_the_same_ids` |
+| [B24](bugs/a-resume-parts-a-view.md) | State that shares memory through a view or an object is parted by a resume that comes before its first write | wrong | known | **open**: Not tried; xfail `test_a_view_that_nothing_has_written_yet_still_shares_after_a_load` |
 | [B30](meshes.md) | A replicated parameter with other gradients in each `"tp"` process passes the check if their norms agree within 0.2% | wrong | known | **open**: Not tried; no test |
 | [B32](../docs/fleet-reference.md#the-store) | Whoever can write to etcd can stop the job. Whoever reads it, or overhears a handshake, can test guesses at the secret, which cannot be changed while a job runs | security | known | **open**: Not tried; no test |
 | [B33](openings-take-the-secret.md) | Gloo, NCCL, torchrun's store and that of a script's own group take no secret. etcd shows a finished run's addresses | security | known | **open**: Not tried; no test |

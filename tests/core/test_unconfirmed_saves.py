@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from open_bugs import given, is_open
 from ringsum import SaveFailed
 from ringsum.core.awaiting import OwnWriter
 from ringsum.core.saving import Writer
@@ -76,6 +77,18 @@ def test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save(
     name = "part" if form == "merge" else "state"
     (holder,) = on_a_small_disk(tmp_path, TORN, line, form, str(is_checked))
     assert holder == name or (not is_checked and holder == f".ringsum-previous-0-{name}.0")
+
+
+@needs_root
+@is_open("two-torn-saves-cost-the-good-one")
+def test_two_torn_saves_in_a_row_cost_no_good_one(tmp_path):
+    tear = "    save((disk.f_bavail - 1) * disk.f_bsize, check=check)\n"
+    again = "    save((os.statvfs('.').f_bavail - 1) * disk.f_bsize)\n"
+    script = TORN.replace(tear, tear + again) + "print('ended')"
+    line = "pickle.dump(data, open(to, 'wb', buffering=8192))"
+    *holders, last = on_a_small_disk(tmp_path, script, line, "file", "False")
+    given(again in script and last == "ended", "both saves were made")
+    assert holders
 
 
 @FORMS

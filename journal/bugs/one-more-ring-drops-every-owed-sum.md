@@ -1,6 +1,6 @@
 # One more trained module drops every owed sum
 
-**Open.**
+**Fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,4 +8,8 @@
 
 **Cause.** `Hooks.load_state_dict` loads nothing if the number of rings differs. It then warns only if the checkpoint was not exact, though an exact one holds a sum to lose.
 
-**Test.** `test_a_resume_with_one_more_ring_keeps_the_owed_sum_or_says_so` is expected to fail.
+**Fix.** Each ring loads the state that has its key, and a state with no ring is written off aloud. Keys go by the order of set-up, so a new module must come after the old ones, or the load is refused as another model's.
+
+**Cost.** None.
+
+**Test.** `test_a_resume_with_one_more_ring_keeps_the_owed_sum_or_says_so`

@@ -35,7 +35,6 @@ def twin_of(model, wrap, **settings):
     return twin
 
 
-@is_open("one-more-ring-drops-every-owed-sum")
 def test_a_resume_with_one_more_ring_keeps_the_owed_sum_or_says_so(wrap, caplog):
     before, after = Hooks({}), Hooks({})
     before.states = [model := flushed(wrap)]

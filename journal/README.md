@@ -14,7 +14,8 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [The rotation](rotation.md). A block is rotated with random turns before it is quantized, so that sparse blocks are unbiased too.
 - [Partial sums](where-partial-sums-add.md). A hop decodes its children's messages and then adds, so that sender and receiver cancel the very same floats.
 - [Reaching 16x](reaching-16x.md). The hops that carry one gradient get the fewest bits. No width depends on a tensor's name.
-- [The holdback](the-holdback.md). An owner keeps part of each sum back and delivers it slowly, which harms training less.
+- [Adam's second moment](the-second-moment.md). The error's energy is taken out of it after each update, and such a job holds nothing back.
+- [The holdback](the-holdback.md). Under other optimizers, an owner keeps part of each sum back and delivers it slowly, which harms training less.
 - [The holdback in two accounts](winning-back-the-holdback.md). What the owner keeps joins its residual, and needs no buffer of its own.
 - [The holdback in small steps](a-holdback-in-each-steps-units.md). It is counted in each step's own units, so it also works after a large step.
 - [Low matrices](scales-of-low-matrices.md). A matrix of 2 to 23 rows gets column scales of two bits, at the cost of more bytes.
@@ -50,6 +51,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [View changes](changing-the-ring.md). Members gossip their reports over existing links, and whoever knows enough writes the view. There is no leader.
 - [The rendezvous](rendezvous.md). Finding the job is a state machine, so that the simulator runs it.
 - [The quorum](a-quorum-that-follows-the-ring.md). The view holds the job's size, and the default quorum is a majority of that.
+- [One size](one-size.md). What a job needs to go on, after closes, replacements and refusals.
 - [Two rings](two-rings.md). A refused connection is no proof of a death. The coordinator has a disk, and a new run waits out the old one's lease.
 - [An old etcd](an-old-etcd.md). A view names etcd's running processes, so a store that was restored is doubted.
 - [The store's client](store-client.md). It is generated without `protoc`, and fails over among etcd's members.
@@ -63,6 +65,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [Residuals and checkpoints](one-way-out.md). A checkpoint holds no single worker's residual, and a load starts all residuals again.
 - [The owed sum](the-owed-sum.md). A round with no gradient sums all residuals, and the checkpoint holds that sum. No flush reaches an optimizer.
 - [The roll](flushes-and-absent-gradients.md). A step's result says who added no gradient, and who asks for a flush.
+- [Requests](one-book-of-requests.md). Every member keeps each request for a flush or an owed round until it is answered.
 - [Leaving](handing-over-a-residual.md). A leaver steps out, and hands its residual to the members in 64 parts while they go on.
 - [A leaver that is needed](a-leaver-that-is-needed.md). It stays, with no gradient, while `min_workers` needs it.
 - [Discarding a step](discarding-a-step.md). The residuals are written off, aloud, and the next result says so.
@@ -96,6 +99,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [Loading objects](loading-a-scripts-objects.md). A load has one meaning. An object that replaces its tensors must say `InPlace` or `ByValue`.
 - [Bookkeeping](job-bookkeeping.md). Notes are a few bytes a worker, and the loops over workers are in Rust.
 - [Dealing](dealing-for-even-steps.md). Each worker gets a queue of batches and a quota, so that all end their step together.
+- [Owed draws](owed-draws.md). A mix's draw that was missed is owed, so each stream keeps its share.
 - [Two parts](two-parts-in-one-round.md). `two_rounds` sends the early micro-batches' gradient while the later ones are computed.
 - [Bad batches](job-bad-batches.md). A batch is dropped only after it fails on a second worker that has just repeated a good one.
 - [Comparing data](comparing-data.md). The script declares `ids=` or `min_items=`, and the job does not sample its data.
@@ -109,7 +113,9 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 - [Removal](removal-by-record.md). A file is removed only if the log lists it in a thinned checkpoint.
 - [Weeks of saves](a-folder-that-lasts-for-weeks.md). What a folder does about purges, renewed keys and a thousand readers.
 - [The survivors' save](the-survivors-save.md). Workers that have lost their quorum save the last committed step, with no round.
+- [Slow storage](slow-storage.md). Storage that is slow is given no more requests for that.
 - [Confirmed saves](confirming-a-save.md). A script's save is confirmed only if ringsum wrote it, or its `check=` read it back.
+- [Removals after an unchecked save](removals-after-an-unchecked-save.md). The newest removed checkpoint stays hidden until the next begins.
 
 ## Your own loop, and frameworks
 
@@ -141,6 +147,7 @@ An entry is a record of its day: where it differs from [the guides](../README.md
 ## Launching and watching
 
 - [Agents](agents.md). One agent on each host starts the script, and a roster in the store says which hosts train.
+- [Silence is no proof](silence-is-no-proof.md). Agents start a job again only on evidence that its run has ended, or after its lease.
 - [Roll calls](when-a-roll-call-ends.md). A call ends once no answer has come for `--lost-after`.
 - [Spares](spares-checks-and-sizes.md). A warm spare starts its script early, and waits where it first needs its rank.
 - [Stated reasons](stated-reasons.md). Whoever knows why a worker ended says so. Nothing is worked out from exit codes.

@@ -26,7 +26,9 @@ Up to 0.3.0 such a worker skipped the control. So a faulty host, or a passing fa
 | Believe only a seat that has succeeded. Set the card aside until there is one, and use the old rule when nothing else is left. | Not built. With two shards on two workers nothing else is left after one round, so the passing fault still drops both batches. |
 | **Take the control from anywhere in the data, and another in each round until one succeeds.** | Kept. No batch that raises is dropped without a control, and a lone worker still drops a bad first batch. The control may be the doubted batch itself, so data of one batch outlives a passing fault. |
 
-The cost is one more read, of at most 16 batches of a shard, on a worker that meets a doubted batch before any other.
+A control must be of the doubted batch's source and epoch. The first version kept any good batch, so a script that failed on all of its second epoch had that epoch dropped, batch by batch, and exited with 0.
+
+The cost is one more read, of at most 16 batches of a shard, on a worker whose last good batch is no such control.
 
 A death cannot be reported, so the job itself keeps which seats are *proven*: their last try at this turn or evaluation has succeeded. After two deaths a batch goes to a proven seat. If there is none, the seat spends a round on a control first, and a death in that round blames nothing.
 Routing after the first death was rejected by reading: it swaps two hands, so each preemption would make a second worker read past its shards.

@@ -2,6 +2,8 @@
 
 import math
 import threading
+from itertools import groupby
+from pathlib import Path
 
 import pytest
 import torch
@@ -168,6 +170,30 @@ def test_new_processes_do_not_renew_the_ten_minutes_of_an_unreadable_batch(clock
         wait(4)
 
 
+@ON_A_TABLE
+@pytest.mark.parametrize("workers", [1, 4, 30])
+def test_an_epoch_whose_batches_all_fail_ends_the_job_and_is_not_passed_over(workers):
+    at = failing(lambda worker, *_: worker.job.batch.epoch > 0)
+    job = Plain(shards("all", 4, 10), at=at, epochs=3).launch(workers)
+    with pytest.raises(JobError, match="the script's or the model's"):
+        job.play()
+    assert not job.table.dropped
+
+
+@ON_A_TABLE
+@pytest.mark.parametrize("length", [1, 3])
+@pytest.mark.parametrize("shard", [70, 85, 100])
+def test_a_deadly_batch_among_short_shards_has_only_four_victims(length, shard):
+    def kills(worker, _, batch):
+        victims.extend([worker.name] * (is_deadly := batch == ("all", shard, length - 1)))
+        return is_deadly
+
+    victims = []
+    job = Plain(shards("all", 200, length), at=failing(kills, Killed), epochs=1, micro_batches=48)
+    assert len(job.launch(4).play(restarts=99).counted()) == 200 * length - 1
+    assert len([*groupby(victims)]) == 4, "one worker twice in a row counts once"
+
+
 def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replicas):
     def loss(self, items):
         assert "." not in self.name, "on another device"
@@ -193,9 +219,24 @@ def test_workers_that_a_batch_hangs_exit_so_that_a_small_job_keeps_its_quorum(la
         for name, process in [*crew.processes.items()]:
             if process.exitcode == 1:
                 crew.start(name)
-        return all(each.exitcode == 0 for each in crew.processes.values())
+        return sum(each.exitcode == 0 for each in crew.processes.values()) >= 2
 
-    crew = launch(Hanging, 3)
+    crew = launch(Hanging, 3, TORCHELASTIC_MAX_RESTARTS="9")
     until(has_ended)
     assert "has hung for 10 s on the batch of train with the items [100, 101]" in crew.output()
     check_each_item_once(crew, 1, {*range(ITEMS)} - {100, 101})
+
+
+def test_workers_that_stall_on_batches_of_their_own_name_them_and_live_on(launch):
+    class Stalling(Script):
+        epochs, options = 1, {"step_timeout": 10}
+
+        def loss(self, items):
+            if self.name != "w0" and self.job.step >= 3:
+                until(Path("go").exists)
+            return super().loss(items)
+
+    crew = launch(Stalling, 3, TORCHELASTIC_MAX_RESTARTS="9")
+    crew.wait_for(lambda: "and goes on waiting" in crew.output())
+    (crew.folder / "go").touch()
+    check_each_item_once(crew.ends(), 1)

@@ -1,8 +1,9 @@
 """A control is a good batch that a worker does just before a doubted one, to show that it is sound.
 
-It is the last batch that has succeeded on this process, at the same work. A process that has none
-yet takes one from anywhere in the data, and another in each round until one succeeds. A control
-never counts.
+It is the last batch that has succeeded on this process at the same work, if that is of the doubted
+batch's source and epoch. Otherwise the process takes one from anywhere in those, and another in
+each round until one succeeds. So an epoch whose batches all fail has none dropped. A control never
+counts.
 """
 
 from collections.abc import Callable, Iterator
@@ -41,8 +42,10 @@ class Controls:
         is_unfit: Callable[[BatchId], bool],
     ) -> None:
         """If the control fails, the error names the `doubted` batch, and says it is blameless."""
+        good, sources = self._good.get(self._course.work), len(loaders.catalogue.data.sources)
+        if good and (good[0].epoch != doubted.epoch or (good[0].unit - doubted.unit) % sources):
+            good = None
         try:
-            good = self._good.get(self._course.work)
             if good := good or next(self._samples(loaders, doubted, is_unfit), None):
                 with self._last_batch.at(loaders.catalogue, good[0]):
                     attempt(*good)
@@ -54,7 +57,7 @@ class Controls:
     def _samples(
         self, loaders: Loaders, doubted: BatchId, is_unfit: Callable[[BatchId], bool]
     ) -> Iterator[tuple[BatchId, Read]]:
-        """Of the doubted batch's source and epoch. They may include that batch."""
+        """They may include the doubted batch."""
         catalogue, sources = loaders.catalogue, len(loaders.catalogue.data.sources)
         along, within = (self._course.round * stride % 1 for stride in _STRIDES)
         units = range(doubted.unit % sources, 1 << 62, sources)

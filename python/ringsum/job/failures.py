@@ -185,6 +185,9 @@ class Failures:
         often = (key for key, names in self._victims.items() if len(names) >= _VICTIMS_IN_COMPANY)
         return {BatchId(*key[1:]) for key in often if key[0] == data}
 
+    def has_victims(self, data: str, batch: BatchId) -> bool:
+        return (data, *batch) in self._victims
+
     def _is_feared(self, data: str, batch: BatchId) -> bool:
         return len(self._victims.get((data, *batch), ())) >= _VICTIMS_IN_COMPANY
 

@@ -1,7 +1,8 @@
 """Keeps the name of the batch at hand in a local file, so that a worker's restart can say it.
 
 A batch that kills a job's only worker leaves nobody else to name it. A worker that a batch has hung
-exits, so that its launcher restarts it. Or a few such would leave the job without a quorum.
+names it too. The first such worker lives on, since it may yet finish, which acquits the batch. The
+next exit, if their launcher restarts workers. Or they would leave a small job without its quorum.
 """
 
 import logging
@@ -27,10 +28,16 @@ class LastBatch:
         self._at: tuple[Catalogue, BatchId] | None = None
         self._most_seconds = math.inf
         self._is_missed: Callable[[], bool] = bool
+        self._has_victims: Callable[[str, BatchId], bool] = lambda *_: False
 
-    def limit(self, seconds: float, is_missed: Callable[[], bool]) -> None:
-        """A batch may take longer only while nobody misses this worker, as when all are stuck."""
-        self._most_seconds, self._is_missed = seconds, is_missed
+    def limit(
+        self,
+        seconds: float,
+        is_missed: Callable[[], bool],
+        has_victims: Callable[[str, BatchId], bool],
+    ) -> None:
+        """A batch may take longer while nobody misses this worker, as when all are stuck."""
+        self._most_seconds, self._is_missed, self._has_victims = seconds, is_missed, has_victims
 
     @contextmanager
     def kept(self, folder: str, seat: str) -> Iterator[None]:
@@ -74,16 +81,20 @@ class LastBatch:
 
     def _watch(self, seat: str, has_ended: threading.Event) -> None:
         """It counts looks and not seconds, so a worker that was frozen lives on."""
-        seen, looks = None, 0
+        seen, named, looks = None, None, 0
+        is_restarted = os.getenv("TORCHELASTIC_MAX_RESTARTS", "0") != "0"  # `ringsum run` sets it.
         while not has_ended.wait(_SECONDS_BETWEEN_LOOKS):
             seen, looks = (at := self._at), looks + 1 if at is seen else 0
             is_hung = looks * _SECONDS_BETWEEN_LOOKS > self._most_seconds
-            if at and is_hung and self._is_missed():
+            if at and at is not named and is_hung and self._is_missed():
+                named, exits = at, is_restarted and self._has_victims(seat, at[1])
                 logger.error(
-                    "%s has hung for %g s on %s, so it exits",
+                    "%s has hung for %g s on %s, and %s",
                     *(seat, self._most_seconds, at[0].describe(at[1])),
+                    "exits, since another worker has too" if exits else "goes on waiting",
                 )
-                os._exit(1)
+                if exits:
+                    os._exit(1)
 
     def _write(self, text: str) -> None:
         if self._file is not None:

@@ -337,6 +337,16 @@ class Ledger:
 
         return self._play_one(self._seat_of[name], turn, ends, most), ended
 
+    def in_short_shards(self, name: str, turn: int, most: int) -> list[BatchId]:
+        """If a step takes many shards: the batches that so many draws may come to, in any of them.
+
+        Only the worker that reads a shard knows where it ends.
+        """
+        if turn or most < 2 or (depth := int(self._depths.max())) <= self.quotas.slots:
+            return []
+        aheads = range(min(most, 4 * self.quotas.draws // depth))
+        return [it._replace(position=it.position + at) for it in self.held(name) for at in aheads]
+
     def draws_for(self, batches: Set[BatchId], name: str, ended: Flags) -> int:
         """The most draws of a step's first turn that give a worker no batches but these."""
 

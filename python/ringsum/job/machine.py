@@ -16,6 +16,7 @@ from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
+from ringsum.job.data import BatchId
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
@@ -145,7 +146,9 @@ class Machine:
         # A replica's processes watch each other, and a first batch may be compiled at length.
         is_watched = isinstance(exchange, Exchange) and self._failures.has_succeeded
         most_seconds = self.absences.step_timeout if is_watched and not course.agenda else math.inf
-        self.last_batch.limit(most_seconds, lambda: exchange.ring._core.is_missed())
+        self.last_batch.limit(
+            most_seconds, lambda: exchange.ring._core.is_missed(), self._has_victims
+        )
         if is_held:
             exchange.begin(None)
             return {}
@@ -171,6 +174,11 @@ class Machine:
         elif note.flags & Flag.PLAYED or "scores" in note.details:
             self._checked.add(course.work)
         return exact
+
+    def _has_victims(self, seat: str, batch: BatchId) -> bool:
+        """Besides this seat, which may have been late with it before."""
+        is_away = any(batch in own for name, own in self.absences.away.items() if name != seat)
+        return is_away or self._failures.has_victims(self.recipe.catalogue.name, batch)
 
     def apply(
         self,

@@ -1,9 +1,11 @@
 """Only a worker that has just succeeded at the same work may condemn a batch, and no job spins."""
 
 import math
+import os
 import threading
 from itertools import groupby
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
@@ -11,9 +13,10 @@ from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, variant
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN, Error
-from ringsum.torch import Batches, JobError
+from ringsum.torch import Batches, JobError, Stream
 from support import until
 from table_top import Killed, Plain, clock, numbers, shards  # noqa: F401
+from test_job_survival import in_pairs
 
 ON_A_TABLE = pytest.mark.usefixtures("clock")
 KINDS = pytest.mark.parametrize("kind", ["batches", "stream"])
@@ -201,6 +204,30 @@ def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replica
 
     crew = replicas(variant(OnReplicas, loss=loss), "whole", 2).ends(*[BROKEN] * 4)
     assert "rounds in a row have all failed" in crew.output()
+
+
+def test_a_deadly_batch_takes_no_batch_of_its_replicas_other_process_with_it(replicas):
+    class Poisoned(OnReplicas):
+        epochs, micro_batches, options = 1, 1, {"straggler_wait": math.inf}
+
+        def data(self):
+            return Stream([(at, at + 20) for at in range(0, 120, 20)], in_pairs, key=list)
+
+        def loss(self, items):
+            if 66 in items:
+                os.kill(os.getpid(), SIGKILL)
+            return super().loss(items)
+
+    def has_ended():
+        for name in "w0", "w1", "w2":
+            codes = [crew.processes[seat].exitcode for seat in crew.seats(name)]
+            if None not in codes and -SIGKILL in codes:
+                crew.start(name)
+        return all(each.exitcode == 0 for each in crew.processes.values())
+
+    crew = replicas(Poisoned, "whole", 3)
+    until(has_ended)
+    check_each_item_once(crew, 1, {*range(120)} - {66, 67})
 
 
 def test_workers_that_a_batch_hangs_exit_so_that_a_small_job_keeps_its_quorum(launch):

@@ -280,6 +280,11 @@ class Ledger:
         }
         return len(workers) > 1 or len(self._workers) == 1
 
+    def seats_before(self, name: str) -> list[str]:
+        """Of the same worker."""
+        seat = self._seat_of.get(name, 0)
+        return self.seats[seat - seat % self.processes : seat]
+
     def names_of(self, workers: Iterable[str]) -> list[str]:
         """Of all their seats."""
         return [seat_of(name, rank) for name in workers for rank in range(self.processes)]

@@ -1,7 +1,11 @@
 """Only a worker that has just succeeded at the same work may condemn a batch, and no job spins."""
 
 import math
+import os
 import threading
+from itertools import groupby
+from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
@@ -9,9 +13,10 @@ from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, variant
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN, Error
-from ringsum.torch import Batches, JobError
+from ringsum.torch import Batches, JobError, Stream
 from support import until
 from table_top import Killed, Plain, clock, numbers, shards  # noqa: F401
+from test_job_survival import in_pairs
 
 ON_A_TABLE = pytest.mark.usefixtures("clock")
 KINDS = pytest.mark.parametrize("kind", ["batches", "stream"])
@@ -168,6 +173,30 @@ def test_new_processes_do_not_renew_the_ten_minutes_of_an_unreadable_batch(clock
         wait(4)
 
 
+@ON_A_TABLE
+@pytest.mark.parametrize("workers", [1, 4, 30])
+def test_an_epoch_whose_batches_all_fail_ends_the_job_and_is_not_passed_over(workers):
+    at = failing(lambda worker, *_: worker.job.batch.epoch > 0)
+    job = Plain(shards("all", 4, 10), at=at, epochs=3).launch(workers)
+    with pytest.raises(JobError, match="the script's or the model's"):
+        job.play()
+    assert not job.table.dropped
+
+
+@ON_A_TABLE
+@pytest.mark.parametrize("length", [1, 3])
+@pytest.mark.parametrize("shard", [70, 85, 100])
+def test_a_deadly_batch_among_short_shards_has_only_four_victims(length, shard):
+    def kills(worker, _, batch):
+        victims.extend([worker.name] * (is_deadly := batch == ("all", shard, length - 1)))
+        return is_deadly
+
+    victims = []
+    job = Plain(shards("all", 200, length), at=failing(kills, Killed), epochs=1, micro_batches=48)
+    assert len(job.launch(4).play(restarts=99).counted()) == 200 * length - 1
+    assert len([*groupby(victims)]) == 4, "one worker twice in a row counts once"
+
+
 def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replicas):
     def loss(self, items):
         assert "." not in self.name, "on another device"
@@ -175,6 +204,30 @@ def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replica
 
     crew = replicas(variant(OnReplicas, loss=loss), "whole", 2).ends(*[BROKEN] * 4)
     assert "rounds in a row have all failed" in crew.output()
+
+
+def test_a_deadly_batch_takes_no_batch_of_its_replicas_other_process_with_it(replicas):
+    class Poisoned(OnReplicas):
+        epochs, micro_batches, options = 1, 1, {"straggler_wait": math.inf}
+
+        def data(self):
+            return Stream([(at, at + 20) for at in range(0, 120, 20)], in_pairs, key=list)
+
+        def loss(self, items):
+            if 66 in items:
+                os.kill(os.getpid(), SIGKILL)
+            return super().loss(items)
+
+    def has_ended():
+        for name in "w0", "w1", "w2":
+            codes = [crew.processes[seat].exitcode for seat in crew.seats(name)]
+            if None not in codes and -SIGKILL in codes:
+                crew.start(name)
+        return all(each.exitcode == 0 for each in crew.processes.values())
+
+    crew = replicas(Poisoned, "whole", 3)
+    until(has_ended)
+    check_each_item_once(crew, 1, {*range(120)} - {66, 67})
 
 
 def test_workers_that_a_batch_hangs_exit_so_that_a_small_job_keeps_its_quorum(launch):
@@ -193,9 +246,24 @@ def test_workers_that_a_batch_hangs_exit_so_that_a_small_job_keeps_its_quorum(la
         for name, process in [*crew.processes.items()]:
             if process.exitcode == 1:
                 crew.start(name)
-        return all(each.exitcode == 0 for each in crew.processes.values())
+        return sum(each.exitcode == 0 for each in crew.processes.values()) >= 2
 
-    crew = launch(Hanging, 3)
+    crew = launch(Hanging, 3, TORCHELASTIC_MAX_RESTARTS="9")
     until(has_ended)
     assert "has hung for 10 s on the batch of train with the items [100, 101]" in crew.output()
     check_each_item_once(crew, 1, {*range(ITEMS)} - {100, 101})
+
+
+def test_workers_that_stall_on_batches_of_their_own_name_them_and_live_on(launch):
+    class Stalling(Script):
+        epochs, options = 1, {"step_timeout": 10}
+
+        def loss(self, items):
+            if self.name != "w0" and self.job.step >= 3:
+                until(Path("go").exists)
+            return super().loss(items)
+
+    crew = launch(Stalling, 3, TORCHELASTIC_MAX_RESTARTS="9")
+    crew.wait_for(lambda: "and goes on waiting" in crew.output())
+    (crew.folder / "go").touch()
+    check_each_item_once(crew.ends(), 1)

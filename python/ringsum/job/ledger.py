@@ -280,6 +280,11 @@ class Ledger:
         }
         return len(workers) > 1 or len(self._workers) == 1
 
+    def seats_before(self, name: str) -> list[str]:
+        """Of the same worker."""
+        seat = self._seat_of.get(name, 0)
+        return self.seats[seat - seat % self.processes : seat]
+
     def names_of(self, workers: Iterable[str]) -> list[str]:
         """Of all their seats."""
         return [seat_of(name, rank) for name in workers for rank in range(self.processes)]
@@ -336,6 +341,16 @@ class Ledger:
             return has_ended
 
         return self._play_one(self._seat_of[name], turn, ends, most), ended
+
+    def in_short_shards(self, name: str, turn: int, most: int) -> list[BatchId]:
+        """If a step takes many shards: the batches that so many draws may come to, in any of them.
+
+        Only the worker that reads a shard knows where it ends.
+        """
+        if turn or most < 2 or (depth := int(self._depths.max())) <= self.quotas.slots:
+            return []
+        aheads = range(min(most, 4 * self.quotas.draws // depth))
+        return [it._replace(position=it.position + at) for it in self.held(name) for at in aheads]
 
     def draws_for(self, batches: Set[BatchId], name: str, ended: Flags) -> int:
         """The most draws of a step's first turn that give a worker no batches but these."""

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::encoding::encode;
-use ringsum_protocol::{Attempt, Founder, Incarnation, Owed, Position, RingId, View, WriteOff};
+use ringsum_protocol::{
+    Attempt, Founder, Incarnation, Owed, Position, Reason, RingId, View, WriteOff,
+};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
@@ -339,13 +341,15 @@ impl Checker {
                 || self.is_doubled(worker)
                 || self.damaged.contains(&worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
-            // A whole residual is written off only as its worker is struck off, or admitted.
+            // A whole residual is written off only as its worker closes, is struck off, or is admitted.
+            let has_closed =
+                view.absentee(&lost.worker).is_some_and(|it| it.reason == Reason::Closed);
             let is_member = |view: &View, it| view.rank_of(it).is_some();
             let stays = view.find(&lost.worker).is_some_and(|(peer, _)| {
                 !is_member(view, peer.incarnation)
                     || self.newest.as_ref().is_some_and(|last| is_member(last, peer.incarnation))
             });
-            if stays && lost.norm.is_nan() && self.damaged.contains(&worker) {
+            if stays && !has_closed && lost.norm.is_nan() && self.damaged.contains(&worker) {
                 self.ledger.of_damage.insert((lost.ring, worker));
             }
         }

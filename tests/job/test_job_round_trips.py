@@ -14,9 +14,10 @@ from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.core.errors import BROKEN
 from ringsum.job import load_checkpoint
+from ringsum.job.manifest import Manifest
 from ringsum.job.state import State
 from ringsum.tools.export import Part
-from ringsum.torch import InPlace, JobError, Unsupported
+from ringsum.torch import Batches, ByValue, InPlace, JobError, Unsupported
 from safetensors.torch import load_file
 from torch import nn
 
@@ -57,6 +58,37 @@ def test_a_new_tensor_or_array_comes_back_with_its_strides(order):
     ours, array = copied(tensor), copied(tensor.numpy())
     assert ours.equal(tensor) and ours.stride() == tensor.stride()
     assert (array == tensor.numpy()).all() and array.strides == tensor.numpy().strides
+
+
+class Whitening:
+    def __init__(self, basis, loaded):
+        self.basis, self.loaded = basis, loaded
+
+    def state_dict(self):
+        return {"basis": self.basis}
+
+    def load_state_dict(self, state):
+        self.basis = self.loaded(state["basis"])
+
+
+def whitening_after_a_copy(loaded):
+    theirs, ours = Whitening(torch.randn(3, 3).T, loaded), Whitening(torch.eye(3), loaded)
+    copy(state_with(part=ByValue(theirs)), state_with(part=ByValue(ours)))
+    return theirs.basis, ours.basis
+
+
+def test_an_object_whose_load_changes_strides_has_the_jobs_header():
+    assert torch.equal(*whitening_after_a_copy(torch.Tensor.contiguous))
+
+
+@is_open("a-load-changes-a-tensors-strides")
+def test_an_object_with_its_own_load_is_handed_its_strides():
+    theirs, ours = whitening_after_a_copy(lambda basis: basis)
+    assert ours.stride() == theirs.stride()
+
+
+def test_a_block_sparse_tensor_comes_back_with_its_values():
+    assert copied(torch.eye(4).to_sparse_bsr((2, 2))).to_dense().equal(torch.eye(4))
 
 
 def test_a_new_tensor_comes_back_needing_its_gradient():
@@ -123,6 +155,24 @@ def test_a_buffer_that_a_task_has_made_anew_comes_back(first, later):
     copy(unchanged, ours)
     torch.testing.assert_close(other[0].mean, first)
     assert "new" not in other.state_dict()
+
+
+def test_buffers_that_a_task_has_added_come_back_in_their_order():
+    model, other = nn.Linear(2, 2), nn.Linear(2, 2)
+    states = state_with(model), state_with(other)
+    for name in "mean", "istd":
+        model.register_buffer(name, torch.rand(2))
+    copy(*states)
+    assert [*other.state_dict()] == [*model.state_dict()]
+
+
+def test_an_evaluation_may_resume_with_smaller_batches_by_duration():
+    def manifest(most):
+        scored = Batches.by_duration(torch.arange(50.0), np.linspace(1, 10, 50), most)
+        return Manifest(Batches(torch.zeros(4), 2), [], {"valid": scored})
+
+    (ours := manifest(20)).load_state_dict(manifest(40).state_dict())
+    assert not ours.resume()
 
 
 class Prior:

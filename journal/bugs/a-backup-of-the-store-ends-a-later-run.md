@@ -1,5 +1,7 @@
 # A backup of the store ends a later run
 
+**Partly fixed.**
+
 **Found by.** A black-box check at 02a09384.
 
 **How it showed.** The store was backed up, and the job was then paused and resumed. Later the store was restored from that backup, as the guarantees describe. Within seconds every worker raised `RingDead`: "another run has taken this one's place in the store". The job went back to its last checkpoint, and wrote off all residuals. An empty store, or a backup from the same run, costs nothing. It is alike with etcd and the coordinator.

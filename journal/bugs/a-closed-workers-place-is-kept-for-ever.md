@@ -1,5 +1,7 @@
 # A closed worker's place was kept for ever
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Two of five workers called `close()`. Long after `write_off_after` the quorum was still 3, so one death stopped the job. `ringsum hosts --gone` knew no such worker.

@@ -1,5 +1,7 @@
 # A discard of one tensor blocked every hand-over
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** The script discarded some tensor in each step. No part was inherited in 340 steps, and the leaver wrote off the tensors that were never discarded.

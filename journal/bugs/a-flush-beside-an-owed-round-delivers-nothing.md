@@ -1,5 +1,7 @@
 # A flush beside an owed round delivered nothing
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** A flush just after an owed round said `flushed`, and 1.43 of a step's sum stayed undelivered, with no write-off. A flush for the owed round's own step never came.

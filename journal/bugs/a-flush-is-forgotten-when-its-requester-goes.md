@@ -1,5 +1,7 @@
 # A request was forgotten when its worker went
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** After `feed_optimizer()`, a worker asked for a flush, finished its step, and left. No owed round came. A death or a skip dropped the request too.

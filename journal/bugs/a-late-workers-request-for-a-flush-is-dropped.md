@@ -1,5 +1,7 @@
 # A late worker's request was dropped
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** After `feed_optimizer()`, a worker asked for step 15, and was frozen around that step. No owed round ever came.

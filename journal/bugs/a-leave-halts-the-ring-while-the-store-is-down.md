@@ -1,5 +1,7 @@
 # While the store is down, one `leave()` halts the ring
 
+**Partly fixed.**
+
 **Found by.** A black-box check at 02a09384.
 
 **How it showed.** The coordinator was down for 18 s, and four workers trained on. One called `leave(60)`, and the other three stood still for 17 s, until the store was back. They did so in three runs of three, and not if it left afterwards. `take_copy()` did the same in one run.

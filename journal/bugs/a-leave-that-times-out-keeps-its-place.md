@@ -1,5 +1,7 @@
 # A leave that timed out kept its place
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Three of six workers left, one after another, and each ran out of time or got Ctrl-C. The quorum stayed 4, and the third leave stopped the job.

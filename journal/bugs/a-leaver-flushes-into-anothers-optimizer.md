@@ -1,5 +1,7 @@
 # A leaver could flush into another worker's optimizer
 
+**Fixed.**
+
 **Found by.** A reading of the code at 02a09384.
 
 **How it showed.** A worker that had not called `feed_optimizer()` left a ring that was at its `min_workers`. The others, which had called it, were given a flush.

@@ -1,5 +1,7 @@
 # A leaver with an old model was told to save it
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** One worker called `leave()` at step 60, and stayed for the quorum. The other left at step 160. Both were told "Save this worker's model".

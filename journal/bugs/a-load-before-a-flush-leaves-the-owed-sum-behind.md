@@ -1,5 +1,7 @@
 # A load before a flush left the owed sum behind
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** A rollback to an exact checkpoint came between a request and its flush. The step said `flushed`, and 1.04 of a step's sum stayed undelivered.

@@ -8,6 +8,6 @@
 
 **Cause.** `quorum` in `succession.rs` needs all but `min_workers - 1` of the workers to acknowledge, whether the rest are dead or silent. The guarantees allow fewer than half to die, and apply `min_workers` only to those that go silent.
 
-**Fix.** None has been tried. A dead worker may have written a view that the store has lost, so the guide may be what to mend.
+**Fix.** None was found that keeps to one side. A dead worker may have begun a later ring with newcomers, whose view the store has lost. A lower threshold would also keep `min_workers` survivors from going on while the store is sound. The default quorum avoids it.
 
 **Test.** `test_a_ring_with_a_low_min_workers_restores_the_store_after_one_death` is expected to fail.

@@ -1,5 +1,7 @@
 # A pause failed the worker that was outside
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** All four workers got SIGTERM. Three paused, and the fourth, which was in backoff, raised `RingDead`: the job "has finished without this worker".

@@ -1,5 +1,7 @@
 # A resumed stateless job could not take a worker back
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Four workers loaded an exact checkpoint. Two crashed before their first step, and were restarted. No step came in 40 s.

@@ -1,5 +1,7 @@
 # A discarded step comes back through a restart that has missed an earlier discard
 
+**Fixed.**
+
 **Found by.** A black-box check at 02a09384.
 
 **How it showed.** Five workers with `stateless=True` stood in two racks. One was killed, and a step was discarded while it was away. It restarted while the others judged a second bad step, and its neighbour in the rack was late. The flush that followed had values of 1,156, where 10 were usual, and nothing was logged of that. It did so in three runs of three, and not without the earlier discard.

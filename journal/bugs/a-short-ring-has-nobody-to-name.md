@@ -1,5 +1,7 @@
 # A short ring had nobody to name
 
+**Fixed.**
+
 **Found by.** The simulator, in four of 30,000 schedules of fleets. Its operator was then made to start a worker.
 
 **How it showed.** A lost store left a ring short. Its missing workers had closed or been written off, so `ringsum hosts --gone` could name none, and it waited for a new worker.

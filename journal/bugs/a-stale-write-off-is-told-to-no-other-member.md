@@ -1,5 +1,7 @@
 # A stale write-off was told to no other member
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** With `stale_above=16`, each worker listed only its own write-off after a spike. A leaver that wrote its whole residual off got `True`.

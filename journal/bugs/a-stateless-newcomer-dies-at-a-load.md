@@ -1,5 +1,7 @@
 # A stateless worker that joins just before a load dies, though it makes that load
 
+**Partly fixed.**
+
 **Found by.** A black-box check at 02a09384.
 
 **How it showed.** Two workers with `stateless=True` took a second to roll back, and three more joined meanwhile. All five called `load_state_dict` between the same two steps. The three raised "other workers have loaded a checkpoint, and this one has not; load it on every worker". They had raised the quorum, so the two founders could not go on either. It did so in three runs of three, and not if they joined a step earlier. Single restarts met it in two random runs.

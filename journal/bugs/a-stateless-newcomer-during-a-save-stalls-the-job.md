@@ -1,5 +1,7 @@
 # A stateless newcomer during a save stalled the job
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Three workers saved after an owed round, and a fourth started meanwhile. The job stood still for its `join_timeout`, and it got `JoinError`.

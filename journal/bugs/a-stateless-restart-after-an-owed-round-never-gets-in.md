@@ -1,5 +1,7 @@
 # A stateless restart after an owed round never got in
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** One of two workers was killed while it saved. Every restart raised `JoinError`, and the survivor never stepped again.

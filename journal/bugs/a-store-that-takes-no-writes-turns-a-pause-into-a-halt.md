@@ -1,5 +1,7 @@
 # A store that took no writes turned a pause into a halt
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** etcd was full. One worker paused for 2 s, or a newcomer started, and four healthy workers never stepped again. With etcd dead, the same events cost 2.2 s and 0.3 s.

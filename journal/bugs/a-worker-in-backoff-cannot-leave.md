@@ -1,5 +1,7 @@
 # A worker in backoff could not leave
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** 30 s after SIGTERM, a `Job`'s worker on a host that stuttered had not left.

@@ -1,5 +1,7 @@
 # After two replacements, one freeze blocked a restarted store
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Two of five workers had been replaced under new names. One frozen worker then kept the other four from restoring an empty store.

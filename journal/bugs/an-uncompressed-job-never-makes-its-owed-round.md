@@ -1,5 +1,7 @@
 # An uncompressed job never made its owed round
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** With `bits=32`, the guide's example of a checkpoint trained for ever, and never saved.

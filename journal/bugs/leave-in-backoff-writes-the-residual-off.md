@@ -1,5 +1,7 @@
 # `leave()` in backoff wrote the residual off
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** After five freezes of 2 s, `leave(10)` waited 10 s, and wrote all off.

@@ -1,5 +1,7 @@
 # `leave()` wrote off the residual of a worker that was evicted as slow
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Evicted at a fifth of the rate, the worker sent nothing, waited out its whole timeout, and wrote its residual off. The same link hands over in 7 s.

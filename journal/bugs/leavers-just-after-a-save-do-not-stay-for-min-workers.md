@@ -1,5 +1,7 @@
 # Leavers just after a save did not stay for `min_workers`
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Of four workers with `min_workers=3`, two saved exactly and called `leave(stay=40)`. Both went after 0.01 s, and the job stood still.

@@ -1,5 +1,7 @@
 # One death and an empty store ended a ring with absentees
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** One of three workers had been replaced under a new name. The coordinator and one worker then died, and the other two "cannot rule out a later" view.

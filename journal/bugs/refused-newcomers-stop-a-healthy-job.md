@@ -1,5 +1,7 @@
 # Refused newcomers stopped a healthy job
 
+**Fixed.**
+
 **Found by.** A black-box check of the ring at 02a09384.
 
 **How it showed.** Two workers without `state=` trained, and four newcomers all got `JoinError`. The two never stepped again, since `min_workers` had become 3.

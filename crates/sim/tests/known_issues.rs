@@ -72,12 +72,6 @@ fn no_view_is_written_just_before_a_cut_is_seen_to_heal() {
     assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), 1, 1).1, []);
 }
 
-#[test]
-#[should_panic(expected = "within 10s w1-w4 counts")]
-fn a_job_with_a_low_min_workers_outlives_one_death_beside_a_lost_store() {
-    assert_holds("ring 5 min 1\nawait all counts\nwipe store\nkill w0\nwithin 10s w1-w4 counts");
-}
-
 /// No protocol can do better: see journal/a-quorum-that-follows-the-ring.md.
 #[test]
 #[should_panic(expected = "one side")]

@@ -52,6 +52,12 @@ fn a_worker_is_back_in_the_ring_when_it_hears_that_and_no_step_follows_its_copy(
     assert_eq!(stats.told_while_behind, 0);
 }
 
+/// Two members are left of a blocked ring, and one has a copy from just before a rollback.
+#[test]
+fn a_member_with_a_stale_copy_does_not_keep_joiners_from_the_others() {
+    assert_eq!(sweep(35753..35754, None, 1, 1).1, []);
+}
+
 /// A firewall cuts one member off just after it has written a view, and the store then forgets that.
 #[test]
 fn members_of_the_next_view_that_refuse_are_not_their_own_heirs() {

@@ -226,8 +226,9 @@ pub struct Consensus {
     inherited: Inherited,
     lockstep: Lockstep,
     farewell: Option<Farewell>,
-    /// [`Output::StaleCopy`] is due, once this ring has ended.
-    has_stale_copy: bool,
+    /// [`Output::StaleCopy`] is due, once this ring has ended. Meanwhile we speak for no copy, or
+    /// the joiners that a blocked ring needs might find no majority.
+    pub(crate) has_stale_copy: bool,
     norms: Norms,
     store_call: Option<StoreCall>,
     /// When we last asked to read it.

@@ -423,7 +423,7 @@ impl<B: Backend> Worker<B> {
             me: consensus.me(),
             view: consensus.view(),
             position: consensus.position(),
-            is_caught_up: self.catch_up.is_caught_up(consensus),
+            is_caught_up: self.catch_up.is_caught_up(consensus) && !consensus.has_stale_copy,
             wanted: self.catch_up.snapshot_wanted(consensus),
             has_voted: self.exchange.ready.is_some() && !consensus.is_stopped(),
             is_exchanging: self.delivery.has_handed_in() && self.exchange.is_running(),

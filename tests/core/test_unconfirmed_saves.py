@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from open_bugs import given, is_open
 from ringsum import SaveFailed
 from ringsum.core.awaiting import OwnWriter
 from ringsum.core.saving import Writer
@@ -76,6 +77,18 @@ def test_a_file_that_a_full_disk_tore_in_silence_costs_no_good_save(
     name = "part" if form == "merge" else "state"
     (holder,) = on_a_small_disk(tmp_path, TORN, line, form, str(is_checked))
     assert holder == name or (not is_checked and holder == f".ringsum-previous-0-{name}.0")
+
+
+@needs_root
+@is_open("two-torn-saves-cost-the-good-one")
+def test_two_torn_saves_in_a_row_cost_no_good_one(tmp_path):
+    tear = "    save((disk.f_bavail - 1) * disk.f_bsize, check=check)\n"
+    again = "    save((os.statvfs('.').f_bavail - 1) * disk.f_bsize)\n"
+    script = TORN.replace(tear, tear + again) + "print('ended')"
+    line = "pickle.dump(data, open(to, 'wb', buffering=8192))"
+    *holders, last = on_a_small_disk(tmp_path, script, line, "file", "False")
+    given(again in script and last == "ended", "both saves were made")
+    assert holders
 
 
 @FORMS
@@ -148,6 +161,28 @@ def test_a_checkpoint_of_two_files_keeps_both_of_the_one_before(tmp_path):
         for kind in "weights", "moments":
             saved_by(writer, tmp_path / f"{kind}{step}", [tmp_path / f"{kind}{step - 1}"])
     assert stored(tmp_path) == ["moments2", "moments3", "weights2", "weights3"]
+
+
+@pytest.mark.parametrize("name", ["s{step}-{part}-of-2", "s{step}/rank{part}", "r{part}-s{step}"])
+@pytest.mark.parametrize("with_part", [1, 2])
+def test_a_checkpoint_of_numbered_parts_keeps_all_of_the_one_before(tmp_path, name, with_part):
+    writer = Writer("w0")
+    for step in 1, 2, 3, 4:
+        old = [tmp_path / name.format(step=step - 1, part=part) for part in (1, 2)]
+        for part in 1, 2:
+            path = tmp_path / name.format(step=step, part=part)
+            writer.save(file_of(f"{step}{part}"), path)
+            if part == with_part:
+                writer.remove(old, spare_last_save=True)
+    assert stored(tmp_path) == ["31", "32", "41", "42"]
+
+
+def test_numbered_parts_that_each_remove_their_forerunner_keep_them_all(tmp_path):
+    writer = Writer("w0")
+    for step in 1, 2, 3:
+        for part in 1, 2:
+            saved_by(writer, tmp_path / f"s{step}-{part}", [tmp_path / f"s{step - 1}-{part}"])
+    assert stored(tmp_path) == ["s2-1", "s2-2", "s3-1", "s3-2"]
 
 
 def test_names_of_no_series_keep_one_previous_file_each(tmp_path):

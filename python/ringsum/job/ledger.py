@@ -225,7 +225,10 @@ class Ledger:
         if not self.to_skip:
             return
         slots, seats = np.nonzero(self.hands[:, 0, :, _EPOCH].transpose() <= self.epoch)
-        self.hands[seats[: self.to_skip], 0, slots[: self.to_skip]] = _NONE
+        # The next step's come first. An earlier release's checkpoint has no quotas.
+        quotas = np.pad(self.quotas.most, (0, len(self.seats)))
+        skipped = np.argsort(slots >= quotas[seats], kind="stable")[: self.to_skip]
+        self.hands[seats[skipped], 0, slots[skipped]] = _NONE
         if rest := max(0, self.to_skip - len(seats)):
             rest -= len(self._take(0, rest, may_list=False))
         self.to_skip = rest
@@ -276,6 +279,11 @@ class Ledger:
             self._seat_of.get(seat, -self.processes) // self.processes for seat in (first, second)
         }
         return len(workers) > 1 or len(self._workers) == 1
+
+    def seats_before(self, name: str) -> list[str]:
+        """Of the same worker."""
+        seat = self._seat_of.get(name, 0)
+        return self.seats[seat - seat % self.processes : seat]
 
     def names_of(self, workers: Iterable[str]) -> list[str]:
         """Of all their seats."""
@@ -333,6 +341,16 @@ class Ledger:
             return has_ended
 
         return self._play_one(self._seat_of[name], turn, ends, most), ended
+
+    def in_short_shards(self, name: str, turn: int, most: int) -> list[BatchId]:
+        """If a step takes many shards: the batches that so many draws may come to, in any of them.
+
+        Only the worker that reads a shard knows where it ends.
+        """
+        if turn or most < 2 or (depth := int(self._depths.max())) <= self.quotas.slots:
+            return []
+        aheads = range(min(most, 4 * self.quotas.draws // depth))
+        return [it._replace(position=it.position + at) for it in self.held(name) for at in aheads]
 
     def draws_for(self, batches: Set[BatchId], name: str, ended: Flags) -> int:
         """The most draws of a step's first turn that give a worker no batches but these."""

@@ -102,8 +102,8 @@ impl Error {
     }
 }
 
-impl From<Failure> for Error {
-    fn from(failure: Failure) -> Self {
+impl Error {
+    pub(crate) fn of_catch_up(failure: Failure, job: &str) -> Self {
         match failure {
             Failure::NameTaken(bearer) => Self::name_taken(&bearer),
             Failure::MissedCheckpoint => Self::missed_checkpoint(),
@@ -114,7 +114,7 @@ impl From<Failure> for Error {
                     .to_owned(),
             ),
             Failure::HasStepped(steps) => Self::Join(format!(
-                "this worker cannot enter the job, which has made {steps} steps, since it would \
+                "this worker cannot enter job '{job}', which has made {steps} steps, since it would \
                  count with other weights than the job's. Give every worker's join() the weights \
                  as state=, so that it is sent them. If it needs none, or fetches them itself, \
                  give stateless=True"

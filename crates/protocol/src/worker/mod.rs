@@ -394,7 +394,9 @@ impl<B: Backend> Worker<B> {
                 Action::Call { id, to, query } => Output::Query { id, to: *to, query },
                 Action::LookUp => Output::LookUp,
                 Action::Warn(line) => Output::Log(Level::Warning, line),
-                Action::Fail(failure) => return Err(failure.into()),
+                Action::Fail(failure) => {
+                    return Err(Error::of_catch_up(failure, &self.settings.job));
+                }
             });
         }
         let ring = self.is_caught_up().then_some(self.consensus.view().ring);

@@ -54,10 +54,10 @@ def test_a_hung_worker_shows_its_stack_when_asked_and_by_itself(launch, hang):
     class Hanging(Endless):
         options = {"save_every": None, "step_timeout": 2}
 
-        def update(self):
+        def loss(self, items):
             if self.name == "w1" and self.job.step >= 3:
                 hang()
-            super().update()
+            return super().loss(items)
 
     crew = launch(Hanging)
     crew.wait_for(lambda: f"in {hang.__name__}" in crew.output("w1"))

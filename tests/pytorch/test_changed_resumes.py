@@ -2,8 +2,10 @@
 
 from copy import deepcopy
 
+import pytest
 import torch
 from open_bugs import given, is_open
+from ringsum import WorkerLost
 from ringsum.integrations.hooks import Hooks
 from torch import nn
 
@@ -49,3 +51,14 @@ def test_an_exact_checkpoint_resumes_in_float32_with_no_write_off(wrap):
     twin.ringsum_state.load_state_dict(model.ringsum_state.state_dict())
     step(twin)
     assert not twin.ring.write_offs
+
+
+def test_a_load_that_meets_a_lost_worker_says_so(wrap, monkeypatch):
+    def lose(_ring, _state):
+        raise WorkerLost("the job has lost w2")
+
+    state = (model := flushed(wrap)).ringsum_state.state_dict()
+    state["codec"] = state["codec"][0].split()[0]  # As 0.3.0 saved it.
+    monkeypatch.setattr(type(model.ring), "load_state_dict", lose)
+    with pytest.raises(WorkerLost):
+        model.ringsum_state.load_state_dict(state)

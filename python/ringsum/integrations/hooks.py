@@ -115,13 +115,22 @@ class Hooks:
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         """A checkpoint of plain DDP has nothing of ours, and resumes all the same."""
         ours = self._by_key()
-        for key in (key for key in saved if key.startswith("model") and ours):
+        theirs = [key for key in saved if key.startswith("model") and ours]
+        for key in theirs:
             if (model := ours.get(key)) is None:
                 logger.warning(
                     "the checkpoint's %s has not been set up, so its residuals are written off", key
                 )
             elif "codec" in saved[key]:
-                model.ringsum_state.load_state_dict(saved[key])
+                try:
+                    model.ringsum_state.load_state_dict(saved[key])
+                except Unsupported:
+                    if ours.keys() == {*theirs}:
+                        raise
+                    if not (saved[key]["exact"] and isinstance(saved[key]["codec"], str)):
+                        logger.warning(
+                            "the checkpoint had other modules, so its residuals are written off"
+                        )
             elif not saved[key]["exact"]:
                 logger.warning("the checkpoint followed no flush, so its residuals are written off")
                 if isinstance(model, DataParallel) and "step" in saved[key]:

@@ -102,7 +102,9 @@ class RingsumState:
         codec = base64.b64decode(text)
         try:
             self._ring.load_state_dict({**state, "codec": codec})
-        except Error:
+        except Error as error:
+            if type(error) is not Error:  # A lost worker, say, and no misfit.
+                raise
             fits = (self._fitted(codec, length) for length in self._ring._checkpoint_lens())
             if (fitted := next(filter(None, fits), None)) is None:
                 fitted = self._afresh(is_of_this_model=self._model in discards)

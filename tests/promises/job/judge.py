@@ -359,7 +359,7 @@ def drops(case, log, items, verdict):
 
 def long_epochs(case, line, verdict):
     """One worker alone would need at most a quarter of these steps."""
-    batches = case.items / case.batch / (2 * MIX[1] if case.script == "mix" else 1)
+    batches = (case.items / case.batch + case.shards) / (2 * MIX[1] if case.script == "mix" else 1)
     for epoch, steps in Counter(each.epoch for each in first_turns(line)).items():
         is_right = case.script == "endless" or steps <= STEPS_OF_DELAY + 4 * batches
         verdict.hold("J5", is_right, f"epoch {epoch} has lasted {steps} steps")

@@ -12,6 +12,6 @@
 
 **What failed.** Asking only whether it had been evicted: a ring cannot evict below its quorum. Having every hung worker exit: a passing stall of storage then ended a job with no restarts, and a sound shard that was slow to fetch killed its readers until it was dropped.
 
-**Cost.** The first victim stays hung, so a job that cannot spare one worker still fails, though it names the batch. A process's first batch is exempt, since it may be compiled. So is a hang that holds Python's lock.
+**Cost.** The first victim stays hung, so a job that cannot spare one worker still fails, though it names the batch. A process's first batch is exempt, since it may be compiled. So is a hang that holds Python's lock. If a loader process hangs as it reads ahead, the worker may name the sound batch that it waits for.
 
 **Test.** `test_workers_that_a_batch_hangs_exit_so_that_a_small_job_keeps_its_quorum` and `test_workers_that_stall_on_batches_of_their_own_name_them_and_live_on`.

@@ -120,7 +120,7 @@ class TableTop:
         self.turns, self.workers, self.script = turns, {}, None
         self.dropped, self.gone = [], []
         """The warning of each batch that was dropped, and who died or left in the last round."""
-        self.played = []
+        self.played, self.skips_empty_rounds, self._has_heard_all = [], False, True
 
     @property
     def machine(self):
@@ -144,7 +144,7 @@ class TableTop:
         self.workers[name] = worker
 
     def round(self, is_late=lambda worker, note: False, is_held=False):
-        """As in a ring, nobody is skipped while no other worker has a gradient."""
+        """A round with no gradient skips nobody, or with `skips_empty_rounds` every other does."""
         work, self.gone = {}, []
         for name, worker in [*self.workers.items()]:
             try:
@@ -159,8 +159,10 @@ class TableTop:
                 work[name] = self._work(self.workers[name], is_held)
         self.workers = {name: self.workers[name] for name in work}
         heard = {k: v for k, v in work.items() if not is_late(self.workers[k], v[0])}
-        if not any(note.flags & Flag.PLAYED for note, _ in heard.values()):
+        has_gradient = any(note.flags & Flag.PLAYED for note, _ in heard.values())
+        if not (has_gradient or (heard and self.skips_empty_rounds and self._has_heard_all)):
             heard = work
+        self._has_heard_all = len(heard) == len(work)
         self._apply(heard, is_held)
 
     def _work(self, worker, is_held):

@@ -197,6 +197,18 @@ def test_a_deadly_batch_among_short_shards_has_only_four_victims(length, shard):
     assert len([*groupby(victims)]) == 4, "one worker twice in a row counts once"
 
 
+@ON_A_TABLE
+def test_a_corrupt_last_shard_has_its_second_try_though_that_makes_its_worker_late():
+    def stored(batch):
+        if batch[1] == 19:
+            raise EOFError("it is corrupt")
+        return batch
+
+    job = Plain(shards("all", 20, 2, stored, drop_on=EOFError), epochs=1).launch(4)
+    job.table.skips_empty_rounds = True
+    assert len(job.play(is_late=lambda _, note: "failed" in note.details).counted()) == 38
+
+
 def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replicas):
     def loss(self, items):
         assert "." not in self.name, "on another device"

@@ -122,6 +122,8 @@ class Ledger:
         """The seats that are reading past the first part of a shard, in that round."""
         self.withheld: Sequence[BatchId] = ()
         """Their cards go to no other worker in this round's deal."""
+        self.accusers: Set[str] = frozenset()
+        """The seats on which a batch has failed. They get the last cards last, for a second try."""
         self._favoured: set[str] = set()
         """The seats that this round has passed a hand to, which are to play it next."""
 
@@ -666,6 +668,9 @@ class Ledger:
         slots, seats = np.nonzero((is_next & ~is_playable).T)
         if not len(seats):
             return
+        if self.accusers:
+            order = np.argsort([self.seats[at] in self.accusers for at in seats], kind="stable")
+            slots, seats = slots[order], seats[order]
         pooled = self._from_pool(0, len(seats), self._playable_epoch)
         from_back, owners = np.nonzero(
             (is_playable & ~is_next & ~self._are_withheld(hands)).T[::-1]

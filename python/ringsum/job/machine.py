@@ -212,6 +212,7 @@ class Machine:
             ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
+        ledger.accusers = {*self._failures.suspects(self.recipe.catalogue.name).values()}
         may_list = not (course.agenda or course.stopped_under)
         feared = set() if course.agenda else self._failures.feared(self.recipe.catalogue.name)
         proven = self._failures.proven

@@ -22,9 +22,10 @@ const LEAST_BLOCKS: usize = 32;
 const FINE_ROWS: usize = 24;
 /// A matrix of fewer rows is a vector.
 pub const LEAST_ROWS: usize = 2;
-/// A matrix that is too wide even for strips of this many rows has longer blocks than its model's
-/// size allows, since its columns need their scales. Its strips then have up to [`WIDE_STRIP`] rows.
+/// No strip is lower, so that every block starts at a multiple of four values, as residuals need.
 const LEAST_STRIP: usize = 4;
+/// A matrix that is too wide even for those has longer blocks than its model's size allows, since its
+/// columns need their scales. Its strips then have up to so many rows.
 const WIDE_STRIP: usize = 16;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
 const PLAIN_ROWS: usize = 4;
@@ -56,7 +57,7 @@ impl Tiling {
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > MOST_BLOCK_LEN / LEAST_ROWS {
+        if columns <= 1 || columns > MOST_BLOCK_LEN / LEAST_STRIP {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -197,5 +198,15 @@ fn tiles_cover_every_value_once_in_place_and_packed() {
             }
         }
         assert!(covered.iter().all(|&times| times == [1, 1]), "{shape:?}");
+    }
+}
+
+#[test]
+fn a_block_of_any_matrix_has_a_multiple_of_four_values_and_is_not_too_long() {
+    for columns in (1..1_100_000).step_by(997) {
+        for model_len in [0, 30_000_000, usize::MAX] {
+            let len = Tiling::of(&[40, columns], model_len).block_len();
+            assert!(len.is_multiple_of(4) && len <= MOST_BLOCK_LEN, "{len} at {columns} columns");
+        }
     }
 }

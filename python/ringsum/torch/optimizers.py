@@ -7,16 +7,13 @@ from typing import Any
 
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.optimizer import (
-    register_optimizer_step_post_hook,
-    register_optimizer_step_pre_hook,
-)
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from ringsum.torch import private
 
 _FEW_VALUES = 1 << 16
 _ROWS_LOOKED_AT = 1, 1 << 8, 1 << 12, 1 << 16
-_Listener = Callable[[Optimizer], None]
+_listeners: list["weakref.WeakMethod[Callable[[Optimizer], None]]"] = []
 
 
 def as_list(optimizer: Optimizer | Sequence[Optimizer]) -> list[Optimizer]:
@@ -58,30 +55,22 @@ def holds_any(gradients: Iterable[Tensor]) -> bool:
     return any(part.any() for parts in [*zip(*large, strict=True)][1:] for part in parts)
 
 
-def before_any_update(method: _Listener) -> None:
+def before_any_update(method: Callable[[Optimizer], None]) -> None:
     """For optimizers that ringsum was not given. It lasts for as long as the method's object."""
-    listeners = _listeners(register_optimizer_step_pre_hook)
-    listeners.append(weakref.WeakMethod(method, listeners.remove))
-
-
-def after_any_update(method: _Listener) -> None:
-    """As `before_any_update`."""
-    listeners = _listeners(register_optimizer_step_post_hook)
-    listeners.append(weakref.WeakMethod(method, listeners.remove))
+    _listeners.append(weakref.WeakMethod(method, _listeners.remove))
+    _listen()
 
 
 @cache
-def _listeners(register: Callable[[Any], object]) -> list["weakref.WeakMethod[_Listener]"]:
+def _listen() -> None:
     """The hook stays, since PyTorch raises if a collection removes one during an update."""
-    listeners: list[weakref.WeakMethod[_Listener]] = []
 
     def tell(optimizer: Optimizer, *_: object) -> None:
-        for listener in [*listeners]:
+        for listener in [*_listeners]:
             if method := listener():
                 method(optimizer)
 
-    register(tell)
-    return listeners
+    register_optimizer_step_pre_hook(tell)
 
 
 def _unwrap(optimizer: Any) -> Any:

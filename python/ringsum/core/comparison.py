@@ -2,7 +2,7 @@
 
 import os
 
-from ringsum.core.widths import is_compression_off
+from ringsum.core.settings import is_compression_off
 
 SEED = "RINGSUM_COMPARE_SEED"
 

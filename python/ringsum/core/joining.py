@@ -19,10 +19,10 @@ from ringsum.core.options import Options
 from ringsum.core.record import Scribe
 from ringsum.core.reporting import LOCKSTEP, report, report_formed, report_joining
 from ringsum.core.ring import Ring
-from ringsum.core.settings import Settings, resolve
+from ringsum.core.settings import Settings, is_compression_off, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
 from ringsum.core.storage import storage_at
-from ringsum.core.widths import WIDTHS, is_compression_off, wider_tensors
+from ringsum.core.widths import WIDTHS, wider_tensors
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack

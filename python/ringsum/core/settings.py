@@ -216,6 +216,18 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     )
 
 
+def is_compression_off() -> bool:
+    """`ringsum compare` sets this for its float32 runs. It overrides all that a script asks for."""
+    # Gains float32's accuracy, which on the recognizer was 3.9% better than the default's. Off
+    # since it sends 16 times the bytes. Set it for a baseline, or to rule compression out as a
+    # cause. See journal/reaching-16x.md.
+    value = os.environ.get("RINGSUM_UNCOMPRESSED") or "0"
+    try:
+        return _switch(value)
+    except ValueError as error:
+        raise SettingError(f"RINGSUM_UNCOMPRESSED cannot be {value!r}: {error}") from None
+
+
 def resolve_width(given: Mapping[str, Any]) -> tuple[int, float | None]:
     """`bits` and `compression`. Either one in `given` overrides both in the environment."""
     keys = ("bits", "compression")

@@ -9,13 +9,12 @@ from typing import Any
 from torch import Tensor
 from torch.optim import Optimizer
 
-from ringsum.core.settings import resolve_width
+from ringsum.core.settings import is_compression_off, resolve_width
 from ringsum.core.widths import (
     LION_TUNING,
     MUON_BITS,
     NO_HOLDBACK,
     RELATIVE_STEP_BITS,
-    is_compression_off,
 )
 from ringsum.torch.moments import CORRECTED
 from ringsum.torch.optimizers import is_zero_redundancy

@@ -85,6 +85,25 @@ def test_the_update_may_make_the_step_in_a_closure(trained):
     assert abs(excess(*trained(step=step))) < 0.1
 
 
+def test_a_hook_of_the_scripts_may_clear_the_gradients_after_the_update(trained):
+    def make(parameters):
+        (optimizer := Adam(parameters)).register_step_post_hook(lambda it, *_: it.zero_grad())
+        return optimizer
+
+    assert abs(excess(*trained(make))) < 0.1
+
+
+def test_a_hook_of_the_scripts_may_reset_the_optimizer_after_the_update(wrap):
+    def reset(optimizer, *_):
+        for each in optimizer.state[module.weight].values():
+            each.zero_()
+
+    optimizer = Adam((module := layer()).parameters())
+    optimizer.register_step_post_hook(reset)
+    plain_step(wrap(module, optimizer), optimizer, 0, 0)
+    assert not optimizer.state[module.weight]["exp_avg_sq"].any()
+
+
 def test_a_compiled_update_is_corrected_as_a_plain_one_is(wrap):
     def train(prepare):
         optimizer = Adam((module := layer()).parameters())

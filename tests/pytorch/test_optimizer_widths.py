@@ -2,6 +2,8 @@
 
 import pytest
 import torch
+from launching import run
+from open_bugs import is_open
 from ringsum.torch import DataParallel
 from ringsum.torch.widths import for_optimizers
 from torch import nn
@@ -141,3 +143,9 @@ def test_lion_gets_no_holdback(job, name, holds_back):
         return float((module.weight.grad * truth).sum() / truth.square().sum())
 
     assert job.each(range(2), delivered_share)[0] == pytest.approx(1 - holds_back / 5, abs=0.05)
+
+
+@is_open("a-hook-without-its-optimizer-loses-the-holdback")
+def test_an_adam_that_is_not_corrected_keeps_the_holdback_under_a_bare_hook(tmp_path):
+    run(2, "bare_hook.py", tmp_path)
+    assert float((tmp_path / "share").read_text()) < 0.9

@@ -1,5 +1,7 @@
 """Takes steps of Adam in each way that spans processes, and checks its second moments."""
 
+import logging.handlers
+
 import numpy as np
 import ringsum.replicas
 import ringsum.torch
@@ -52,6 +54,20 @@ def wrapped(way, replica):
     return model, optimizer, inner, state
 
 
+def is_warned(kind):
+    """Whether a hook that was given no optimizer asks for this one."""
+    logging.getLogger("ringsum").addHandler(log := logging.handlers.BufferingHandler(1000))
+    model = DistributedDataParallel(nn.Linear(WIDTH, WIDTH))
+    state, optimizer = ringsum.torch.HookState(model, job=kind.__name__), kind(model.parameters())
+    model.register_comm_hook(state, ringsum.torch.ddp_hook)
+    for _ in range(100):
+        optimizer.zero_grad()
+        model(torch.randn(4, WIDTH)).sum().backward()
+        optimizer.step()
+    state.close()
+    return any("was given no optimizer" in each.getMessage() for each in log.buffer)
+
+
 def main():
     dist.init_process_group("gloo")
     (replica, _), exact = dist.new_subgroups(2), 0.0
@@ -71,6 +87,7 @@ def main():
         assert own.equal(everyones[(rank + 2) % world]), way
         assert abs(own.mean() / exact - 1) < 0.08, (way, own.mean() / exact)
         worker.close()
+    assert [*map(is_warned, (torch.optim.AdamW, torch.optim.SGD))] == [False, True]
     dist.destroy_process_group()
 
 

@@ -1,6 +1,7 @@
 """A communication hook that compresses the gradients of an existing DistributedDataParallel."""
 
 import logging
+import math
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -20,6 +21,7 @@ from ringsum.core.collectives import Collectives
 from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Step
+from ringsum.core.widths import MUON_BITS
 from ringsum.torch import fingerprint, private
 from ringsum.torch.accumulation import Accumulation
 from ringsum.torch.autograd import GradientHooks, ignoring
@@ -42,6 +44,8 @@ from ringsum.torch.writing import writer_of
 logger = logging.getLogger("ringsum")
 
 _GROUP_VALUES = 1 << 23
+_STEPS_TO_MEET_ADAM = 100
+"""The holdback would begin there."""
 
 
 class _Views(NamedTuple):
@@ -78,6 +82,8 @@ class HookState:
             if parameter.requires_grad and name not in model.parameters_to_ignore
         }
         optimizers = as_list(optimizer)
+        expects_adam = not optimizers and "shrink" not in (settings.get("tuning") or {})
+        self._steps_to_meet_adam = _STEPS_TO_MEET_ADAM if expects_adam else math.inf
         settings = for_optimizers(parameters, optimizers, settings) | {"lockstep": True}
         self._exchange, self.collectives = self.connect(model, parameters, quorum_timeout, settings)
         self.ring = self._exchange.ring
@@ -255,10 +261,24 @@ class HookState:
         self._accumulation.note_step(averages)
         self._moments.note_step(self.last_step, self.ring.shapes, self._accumulation.earlier)
         self._accumulation.earlier = {}
+        self._check_for_adam()
         self._gradient_hooks.collect(None)
         if self.ring.make_owed_round() and self.last_step:
             self.last_step = replace(self.last_step, flushed=True)
         self.after_step(self.last_step)
+
+    def _check_for_adam(self) -> None:
+        self._steps_to_meet_adam -= 1
+        if self._steps_to_meet_adam or self._moments.has_met_adam:
+            return
+        if min(self._widths.values()) < MUON_BITS:
+            logger.warning(
+                "%s: HookState was given no optimizer, and so is set up for PyTorch's Adam or "
+                "AdamW, but neither has updated the model's own parameters. Other optimizers may "
+                "lose accuracy that way. Give HookState its optimizer=, or for master weights "
+                "tuning={'shrink': 5}",
+                self.ring.name,
+            )
 
     def _add_earlier(self, step: Step, averages: dict[Tensor, Tensor]) -> None:
         """If the ranks have done unlike things to `.grad` since, DDP would average those too."""

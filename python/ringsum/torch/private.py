@@ -217,6 +217,13 @@ class Intercepting(TorchDispatchMode):
         return self._run(func, args, kwargs or {})
 
 
+def after_update_first(optimizer: Any, hook: Callable[..., None]) -> Any:
+    """Registers a hook that follows each update, before any of the script's. Returns its handle."""
+    handle = optimizer.register_step_post_hook(hook)
+    optimizer._optimizer_step_post_hooks.move_to_end(handle.id, last=False)
+    return handle
+
+
 def local(tensor: Any) -> Any:
     """This process's part of a DTensor. Anything else is left as it is."""
     return getattr(tensor, "_local_tensor", tensor)

@@ -12,7 +12,7 @@ The holdback offsets only the mean of that energy, and its lag of 50 steps harms
 3. **A tile with zeros takes the finest grid that fits a full tile's bytes.** A model of up to 4,096 values has 8 bits.
 4. **Nothing is held back in a tile that is over an eighth zeros.**
 
-The correction follows the update, since a closure makes the gradient inside it, a scaler may skip it, and `.grad` is then clipped and unscaled. One global hook serves `Job`, `DataParallel`, the hooks, replicas and the frameworks. It also finds ZeRO's inner optimizer, and one that the hook was never given.
+The correction follows the update, since a closure makes the gradient inside it, a scaler may skip it, and `.grad` is then clipped and unscaled. One object serves `Job`, `DataParallel`, the hooks, replicas and the frameworks. It meets each optimizer at its first update, and so also finds ZeRO's inner one, and one that the hook was never given.
 It keeps nothing between updates, so no checkpoint or copy changed.
 
 A `.grad` that adds up n sums, as under `two_rounds`, has between 1/n and all of their ratio of error. We take 1/√n. With wholly unrelated halves that leaves the moment 23% high. Measuring it would take another pass, with the same bits on every worker.
@@ -29,13 +29,56 @@ The moment is then at least a running mean of squares with weights 0.2 (1 − β
 
 ## Results
 
-RESULTS
+Through `Job`, with standard errors. The plain recipes have four workers, and seeds from 501, which chose nothing. Their figures for 02a09384 are of the prototype's form of the same tasks, on three seeds.
+
+| plain recipe | 02a09384 | now | seeds | compression |
+|---|--:|--:|--:|--:|
+| gan | 4 to 6 times | 0.85 ± 0.09 times | 5 | 6.5x |
+| autoencoder | +8.5% | -0.22% ± 0.30 | 5 | 16.1x |
+| units | +6.1% | -0.16% ± 0.09 | 4 | 19.4x |
+| languages | +5.9% | -1.51% ± 0.26 | 4 | 16.0x |
+| lora | +2.6% | -0.14% ± 0.25 | 4 | 11.5x |
+| rare-rows | +3.2% | 0.00% ± 0.01 | 4 | 21.6x |
+| rare-rows-sgd | +2.6% | +0.01% ± 0.04 | 4 | 17.3x |
+| one-row | +6.1% | 0.00% ± 0.00 | 4 | 1.4x |
+| images | +10.0% | +0.45% ± 0.18 | 5 | 16.6x |
+| predictor | -0.3% | +0.44% ± 0.15 | 5 | 15.9x |
+| spectra | +3.0% | +0.64% ± 0.34 | 5 | 16.9x |
+| steep-sgd | 8.8 times | 8.69 ± 0.13 times | 4 | 15.0x |
+
+**Power spectra miss the aim of 0.5%, and steep SGD is not mended.** Images and the predictor are only just within it, and on seeds 1 and 2 they gave +1.1% and +0.8%. The predictor is worse than it was: at its best rate, the holdback had also smoothed its noise.
+
+These are the rows of `make job-accuracy`, on eight workers, with seeds from 401 and float32's best rate. The earlier runs are of ee6adfe1, whose codec 02a09384 has. Float32's are the committed ones.
+
+| task | 02a09384 | now | seeds | compression |
+|---|--:|--:|--:|--:|
+| steady | +0.10% ± 0.05 | +0.11% ± 0.08 | 3 | 15.9x |
+| sgd | +0.10% ± 0.03 | -0.10% ± 0.02 | 3 | 15.9x |
+| buckets | -0.04% ± 0.03 | +0.06% ± 0.03 | 3 | 16.0x |
+| unclipped-buckets | -0.07% ± 0.07 | +0.14% ± 0.09 | 3 | 16.0x |
+| random-turns | +0.34% ± 0.09 | -0.06% ± 0.03 | 3 | 15.9x |
+| long-turns | +0.50% ± 0.10 | +0.16% ± 0.08 | 3 | 15.9x |
+| two-optimizers | +0.35% ± 0.05 | +0.10% ± 0.06 | 3 | 15.9x |
+| spikes | +0.12% ± 0.03 | +0.04% ± 0.04 | 3 | 15.9x |
+| huge-spikes | +0.10% ± 0.04 | +0.06% ± 0.03 | 3 | 15.9x |
+| table | +0.03% ± 0.05 | +0.11% ± 0.03 | 3 | 26.5x |
+| speech | +0.06% ± 0.03 | +0.01% ± 0.01 | 3 | 16.4x |
+| speech-buckets | -0.14% ± 0.05 | +0.04% ± 0.02 | 3 | 16.4x |
+| speech-spikes | +0.04% ± 0.03 | +0.01% ± 0.01 | 2 | 16.4x |
+| noise-floor | -0.39% ± 0.01 | -0.48% ± 0.00 | 2 | 17.1x |
+
+Not run: those rows at 0.7 of the rate, `make accuracy`, the recognizer's gate, and Whisper's fine-tune. They need about 100 core-hours, and we had about five.
 
 ### What it costs
 
 `python -m benchmarks.moments`, on one core of a busy EPYC with AVX-512:
 
-COSTS
+| ns a value | fused AdamW | plain AdamW | the correction |
+|---|--:|--:|--:|
+| 16 of 1024 x 4096 | 0.85 | 2.73 | 0.81 |
+| 64 of 768 x 768 | 0.88 | 2.56 | 0.52 |
+| 2,000,000 x 16 | 0.66 | 7.32 | 0.42 |
+| 1,000 of 32 x 32 | 7.61 | 34.83 | 8.76 |
 
 In PyTorch's operations it took 1.9 ns, and the kernel's first form 1.6, since its inner loop was compiled as scalar code. The kernel uses as many threads as PyTorch does.
 A GPU runs the same formula in about 35 of PyTorch's operations for each tensor. That has been checked against the kernel on a CPU, and has not been run or timed on a GPU.
@@ -82,7 +125,7 @@ So wider early steps gain little here, and would break 15x in every short run.
 | | near its highest rate | text | noise floor |
 |---|--:|--:|--:|
 | **as it is** | 8.4 times | 0.05 | -0.5 |
-| no holdback | 12.7 times | | 6.1 |
+| no holdback | 12.7 times | 0.02 | 6.1 |
 | `feedback=1` | 82 | 0.10 | |
 | `early_steps=50`, `feedback=1` | 22 | 0.08 | -0.3 |
 | `early_steps=30`, `feedback=1` | 12 | 0.18 | -0.3 |
@@ -105,3 +148,4 @@ With changes 2 to 4, and Adam left uncorrected:
 | none | 1.0 | 4.9 | 1.5 | 8.3 | 19.4 | 2.9 | 3.0 | 0.2 | 0.3 |
 
 The holdback also wins on text and on SGD, so `join` keeps it. A hook that is given no optimizer assumes Adam, which it corrects when it meets it.
+[That choice has a price](bugs/a-hook-without-its-optimizer-loses-the-holdback.md).

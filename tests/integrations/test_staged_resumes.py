@@ -5,6 +5,8 @@ from collections import Counter
 import pytest
 import torch
 from framework_trials import HERE, needs_a_place_in_lightning, run
+from open_bugs import given, is_open
+from ringsum.integrations.unclaimed import Unclaimed
 
 
 def staged(case, folder, workers=2, kills=(), more=None, **options):
@@ -65,6 +67,27 @@ def test_trainer_ends_at_the_scripts_limit_and_its_schedules_end_after_a_change_
     for size, last in (workers[0], 14), (workers[1], 18), (workers[1], None):
         job = staged("trainer", tmp_path, size, more={"arguments": arguments, "killed_after": last})
     assert job.succeeded().recorded("end")[0] == [[end, 0.0]]
+
+
+def test_trainer_ends_at_its_limit_after_a_change_of_accumulation(tmp_path):
+    for accumulation, last in (2, 14), (1, None):
+        arguments = {"max_steps": 24, "gradient_accumulation_steps": accumulation}
+        job = staged("trainer", tmp_path, more={"arguments": arguments, "killed_after": last})
+    assert job.succeeded().recorded("end")[0] == [[24, 0.0]]
+
+
+def test_an_unnamed_late_loader_takes_no_place_whose_size_is_unknown():
+    (unclaimed := Unclaimed()).keep({"places": [{"epoch": 2, "total": 3}], "marks": [[]]}, 0)
+    assert unclaimed.claim(40, None) is None and unclaimed.claim(40, "second")
+
+
+@is_open("a-warm-start-takes-the-old-loaders-place")
+def test_a_warm_start_on_other_data_of_one_size_begins_at_its_start(tmp_path):
+    staged("accelerates_warm_start", tmp_path, more={"kills": [6]})
+    given((tmp_path / "last").exists(), "the first run has saved")
+    job = staged("accelerates_warm_start", tmp_path, more={"count": 16})
+    given(not any(job.codes[-1]), "the second run has ended well")
+    assert len(job.recorded("batch")[0]) == 8
 
 
 LIGHTNING = ("lightnings_fit", {"saves": {"every_n_train_steps": 2}})

@@ -103,7 +103,8 @@ class Place(transformers.TrainerCallback):
             return epochs, steps
         size = dist.get_world_size(), self._data.passes.batch_size
         self._shift = saved.get("shift", 0)
-        if (len(saved["marks"][0]), saved.get("batch_size") or size[1]) != size:
+        is_resized = (len(saved["marks"][0]), saved.get("batch_size") or size[1]) != size
+        if is_resized or saved.get("epoch_steps", self._epoch_steps) != self._epoch_steps:
             self._shift = self._step_of(*self._marked(state["epoch"] or 0)) - state["global_step"]
         if args.max_steps > 0:
             return math.ceil((steps + self._shift) / self._epoch_steps), steps
@@ -143,8 +144,8 @@ class Place(transformers.TrainerCallback):
             mark = passes.mark_between()
         else:
             mark = training.mark(training.given)
-        sizes = {"batch_size": passes.batch_size, "shift": self._shift}
-        return {"marks": marks.gathered([mark]), **sizes}
+        sizes = {"batch_size": passes.batch_size, "epoch_steps": self._epoch_steps}
+        return {"marks": marks.gathered([mark]), "shift": self._shift, **sizes}
 
     def can_resume(self) -> bool:
         """Whether a resume from here would get the batches that are due. It ends the pass."""

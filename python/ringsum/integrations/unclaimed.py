@@ -28,11 +28,13 @@ class Unclaimed:
         """The columns for a loader of so many samples, as its loop over that stage begins.
 
         A script may leave finished stages out by itself, so only a name shows whose such a one is.
+        So it is for a place that has no size, since the load may be a warm start on other data.
         """
         fitting = [
             row
             for row in self.rows
             if row.get("dataset_sizes") in (None, size)
+            and (stage or row.get("dataset_sizes") is not None)
             and (stage is None or stage in (row["places"].get("stages") or [stage]))
         ]
         if not fitting:

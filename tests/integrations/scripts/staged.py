@@ -113,6 +113,19 @@ def accelerates_late_loaders():
     finish(model)
 
 
+def accelerates_warm_start():
+    """Its second run loads the first's checkpoint, and only then prepares other data."""
+    accelerator, model, optimizer, _ = prepared()
+    if not os.path.exists("last"):
+        late = accelerator.prepare(numbers(16))
+        train(accelerator, model, optimizer, late, lambda: accelerator.save_state("last"), 2, "")
+    else:
+        accelerator.load_state("last")
+        late = accelerator.prepare(numbers(options.more["count"]))
+        train(accelerator, model, optimizer, late, lambda: None, 2, "")
+    finish(model)
+
+
 def fabrics_gan():
     """The options say whether it saves its objects or their states, and who loads them."""
     fabric = lightning.Fabric(

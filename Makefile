@@ -92,10 +92,12 @@ peers: everything
 checkpoint-faults: everything
 	S3_STRIDE=1 $(PYTHON) -m pytest tests/checkpoints -k s3
 
-# Shows that Job's checker catches planted bugs, and then runs it through about 5,000 random faults.
+# Plays 560 drawn jobs. Shows that the checker of Job catches planted bugs, and then runs it through
+# about 5,000 random faults.
 # Needs root, and about 20 minutes on 24 cores. `OPTIONS="--seconds 60"` is shorter.
 job-promises: everything
 	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m pytest -n $(TEST_JOBS) -m long tests/job/test_job_drawn_data.py
 	$(PYTHON) tests/promises plants --kinds job job_replicas
 	$(PYTHON) tests/promises campaign --kinds job job_replicas --seconds 800 $(OPTIONS)
 

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import threading
 from itertools import groupby
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, variant
+from open_bugs import is_open
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN, Error
 from ringsum.torch import Batches, JobError, Stream
@@ -279,3 +281,19 @@ def test_workers_that_stall_on_batches_of_their_own_name_them_and_live_on(launch
     crew.wait_for(lambda: "and goes on waiting" in crew.output())
     (crew.folder / "go").touch()
     check_each_item_once(crew.ends(), 1)
+
+
+@is_open("a-hang-in-a-read-ahead-names-a-sound-batch")
+def test_a_worker_whose_loader_hangs_as_it_reads_ahead_names_the_batch_that_hangs(launch):
+    def read(first):
+        if first == 80:  # w0's second shard.
+            threading.Event().wait()
+        return in_pairs((first, first + 40))
+
+    def data(_):
+        return Stream([0, 40, 80, 120], read, key=list, min_items=40, shuffle=False, num_workers=1)
+
+    options = {"step_timeout": 10, "straggler_wait": math.inf}
+    crew = launch(variant(Script, data=data, micro_batches=1, options=options), 2)
+    named = crew.wait_for(lambda: re.search(r"has hung for .* of the shard (\d+)", crew.output()))
+    assert named[1] == "80"

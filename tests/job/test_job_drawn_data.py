@@ -43,6 +43,9 @@ class Case:
         self.shares = self.shares if self.kind == "mix" else [1.0]
         self.lengths = [self._draw_lengths(share) for share in self.shares]
         self.epochs = 1 if seats else dice.randint(2, 3)
+        self.end, self.period = {"epochs": self.epochs}, {"epochs": 1}
+        if self.seats >= 1000:  # Every seat applies every note, so an epoch would take an hour.
+            self.epochs, self.end, self.period = 0, {"steps": 8}, {"steps": 8}
         self.left_out = [(0, 0)] * (self.kind != "batches" and "left out" in self.faults)
         self.batches = [
             (source, shard, position)
@@ -161,10 +164,10 @@ class Case:
             self.scored.append(totals["items"])
 
         valid = Batches(range(VALID), 1, list, ids=range(VALID), version=1)
-        worker.job.evaluate("valid", partial(self.score, worker), valid, then=judge, epochs=1)
+        worker.job.evaluate("valid", partial(self.score, worker), valid, then=judge, **self.period)
         losses = [partial(self.loss, worker, turn) for turn in range(self.turns)]
         updates = [partial(self.update, worker, turn) for turn in range(self.turns)]
-        worker.job.run(losses, self.data(), update=updates, epochs=self.epochs, **way)
+        worker.job.run(losses, self.data(), update=updates, **self.end, **way)
 
     # ---- The events
 
@@ -304,6 +307,6 @@ def test_many_more_drawn_jobs_do(seed):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "seats"), [(0, 144), (2, 144), (3, 144), (1, 1000)])
+@pytest.mark.parametrize(("seed", "seats"), [(0, 144), (2, 144), (3, 144), (3, 1000)])
 def test_drawn_jobs_of_up_to_a_thousand_seats_do(seed, seats):
     play(seed, seats)

@@ -35,9 +35,9 @@ Through `Job`, with standard errors. The plain recipes have four workers, and se
 |---|--:|--:|--:|--:|
 | gan | 4 to 6 times | 0.85 ± 0.09 times | 5 | 6.5x |
 | autoencoder | +8.5% | -0.22% ± 0.30 | 5 | 16.1x |
-| units | +6.1% | -0.16% ± 0.09 | 4 | 19.4x |
-| languages | +5.9% | -1.51% ± 0.26 | 4 | 16.0x |
-| lora | +2.6% | -0.14% ± 0.25 | 4 | 11.5x |
+| units | +6.1% | -0.14% ± 0.07 | 5 | 19.4x |
+| languages | +5.9% | -1.58% ± 0.21 | 5 | 16.0x |
+| lora | +2.6% | -0.07% ± 0.21 | 5 | 11.5x |
 | rare-rows | +3.2% | 0.00% ± 0.01 | 4 | 21.6x |
 | rare-rows-sgd | +2.6% | +0.01% ± 0.04 | 4 | 17.3x |
 | one-row | +6.1% | 0.00% ± 0.00 | 4 | 1.4x |
@@ -46,17 +46,17 @@ Through `Job`, with standard errors. The plain recipes have four workers, and se
 | spectra | +3.0% | +0.64% ± 0.34 | 5 | 16.9x |
 | steep-sgd | 8.8 times | 8.69 ± 0.13 times | 4 | 15.0x |
 
-**Power spectra miss the aim of 0.5%, and steep SGD is not mended.** Images and the predictor are only just within it, and on seeds 1 and 2 they gave +1.1% and +0.8%. The predictor is worse than it was: at its best rate, the holdback had also smoothed its noise.
+**Power spectra miss the aim of 0.5%, and steep SGD is not mended.** Images and the predictor are only just within it, and on seeds 1 and 2 they gave +1.1% and +0.8%. The predictor is worse than it was: at its best rate, the holdback had also smoothed its noise. An independent check found +0.67% for it at betas of (0.9, 0.95), where 02a09384 had -0.02%.
 
 These are the rows of `make job-accuracy`, on eight workers, with seeds from 401 and float32's best rate. The earlier runs are of ee6adfe1, whose codec 02a09384 has. Float32's are the committed ones.
 
 | task | 02a09384 | now | seeds | compression |
 |---|--:|--:|--:|--:|
-| steady | +0.10% ± 0.05 | +0.11% ± 0.08 | 3 | 15.9x |
-| sgd | +0.10% ± 0.03 | -0.10% ± 0.02 | 3 | 15.9x |
-| buckets | -0.04% ± 0.03 | +0.06% ± 0.03 | 3 | 16.0x |
-| unclipped-buckets | -0.07% ± 0.07 | +0.14% ± 0.09 | 3 | 16.0x |
-| random-turns | +0.34% ± 0.09 | -0.06% ± 0.03 | 3 | 15.9x |
+| steady | +0.10% ± 0.05 | +0.11% ± 0.06 | 4 | 15.9x |
+| sgd | +0.10% ± 0.03 | -0.08% ± 0.02 | 4 | 15.9x |
+| buckets | -0.04% ± 0.03 | +0.06% ± 0.02 | 4 | 16.0x |
+| unclipped-buckets | -0.07% ± 0.07 | +0.11% ± 0.07 | 4 | 16.0x |
+| random-turns | +0.34% ± 0.09 | -0.02% ± 0.04 | 4 | 15.9x |
 | long-turns | +0.50% ± 0.10 | +0.16% ± 0.08 | 3 | 15.9x |
 | two-optimizers | +0.35% ± 0.05 | +0.10% ± 0.06 | 3 | 15.9x |
 | spikes | +0.12% ± 0.03 | +0.04% ± 0.04 | 3 | 15.9x |
@@ -64,8 +64,8 @@ These are the rows of `make job-accuracy`, on eight workers, with seeds from 401
 | table | +0.03% ± 0.05 | +0.11% ± 0.03 | 3 | 26.5x |
 | speech | +0.06% ± 0.03 | +0.01% ± 0.01 | 3 | 16.4x |
 | speech-buckets | -0.14% ± 0.05 | +0.04% ± 0.02 | 3 | 16.4x |
-| speech-spikes | +0.04% ± 0.03 | +0.01% ± 0.01 | 2 | 16.4x |
-| noise-floor | -0.39% ± 0.01 | -0.48% ± 0.00 | 2 | 17.1x |
+| speech-spikes | +0.04% ± 0.03 | +0.02% ± 0.01 | 3 | 16.4x |
+| noise-floor | -0.39% ± 0.01 | -0.49% ± 0.00 | 3 | 17.1x |
 
 Not run: those rows at 0.7 of the rate, `make accuracy`, the recognizer's gate, and Whisper's fine-tune. They need about 100 core-hours, and we had about five.
 

@@ -8,6 +8,6 @@
 
 **Cause.** The holdback is chosen when the ring forms, before such a hook has seen an optimizer. It assumes PyTorch's Adam, which then loses nothing and would otherwise lose 9%. That is the usual case, so the choice stays.
 
-**So far.** After 100 steps without that Adam, the hook warns and names the edit. A fix would turn the holdback off only on meeting Adam. For exact resumes, the codec's saved state must then hold that switch.
+**So far.** After 100 steps without that Adam, the hook warns and names the edit. A job with several such optimizers is warned at its start. A fix would turn the holdback off only on meeting Adam. For exact resumes, the codec's saved state must then hold that switch.
 
 **Test.** `test_an_adam_that_is_not_corrected_keeps_the_holdback_under_a_bare_hook` is expected to fail.

@@ -145,6 +145,13 @@ def test_lion_gets_no_holdback(job, name, holds_back):
     assert job.each(range(2), delivered_share)[0] == pytest.approx(1 - holds_back / 5, abs=0.05)
 
 
+@pytest.mark.parametrize("is_stock", [True, False])
+def test_several_adams_that_get_neither_correction_nor_holdback_are_told(errors, caplog, is_stock):
+    kind = torch.optim.AdamW if is_stock else type("FusedAdam", (torch.optim.AdamW,), {})
+    errors(lambda module: [kind([each]) for each in module.parameters()])
+    assert ("cannot correct the second moment of" in caplog.text) != is_stock
+
+
 @is_open("a-hook-without-its-optimizer-loses-the-holdback")
 def test_an_adam_that_is_not_corrected_keeps_the_holdback_under_a_bare_hook(tmp_path):
     run(2, "bare_hook.py", tmp_path)

@@ -78,10 +78,19 @@ def _choose_bits(
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
-    tuning = {**_usual_tuning([*map(_class_of, optimizers)]), **(settings.get("tuning") or {})}
+    usual, own = _usual_tuning([*map(_class_of, optimizers)]), settings.get("tuning") or {}
+    tuning = {**usual, **own}
+    is_coarse = not is_compression_off() and resolve_width(settings)[0] < MUON_BITS
+    adams = [_class_of(each) for each in optimizers if "betas" in each.param_groups[0]]
+    others = [kind.__name__ for kind in adams if kind not in CORRECTED]
+    if others and is_coarse and usual is NO_HOLDBACK and "shrink" not in own:
+        logger.warning(
+            "ringsum cannot correct the second moment of %s, and holds nothing back where several "
+            "optimizers may play a game. If these play none, give tuning={'shrink': 5}. %s",
+            *(others[0], _HOW_TO_CHECK),
+        )
     momentum = max(map(_momentum, optimizers), default=0.0)
-    is_held_back = "shrink" not in tuning and not is_compression_off()
-    if momentum > _MEASURED_MOMENTUM and is_held_back and resolve_width(settings)[0] < MUON_BITS:
+    if momentum > _MEASURED_MOMENTUM and "shrink" not in tuning and is_coarse:
         logger.warning(
             "ringsum holds back a part of each sum, which was measured only with a momentum of "
             "%g, and this job has %g. tuning=%s turns that off. %s",

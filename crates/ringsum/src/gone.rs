@@ -31,7 +31,9 @@ impl Word<'_> {
             Ok(said) => said,
             Err(why) => return Ok(Err(format!("nothing has changed: {why}"))),
         };
-        let named = Vec::from_iter(said.workers().filter(|it| self.names(it)).map(|it| &it.name));
+        let mut named =
+            Vec::from_iter(said.workers().filter(|it| self.names(it)).map(|it| &it.name));
+        named.sort();
         let (named, began) = (some_of(&named), Instant::now());
         loop {
             match self.view_of_the_rest(&said).await {

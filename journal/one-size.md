@@ -12,7 +12,7 @@ The size never exceeds the members and the absentees that hold a place. Each abs
 
 - A closed worker stays listed. Its residual is written off at once, and its entry then has a version that is zero, so checkpoints can be exact.
   The status does not show it.
-- Every view that a quorum backs fits the size to those places. One that lacks a quorum cannot, and so strikes no holder off.
+- Every view that a quorum backs fits the size to those places, and takes one off for each member that leaves. One that lacks a quorum cannot, and so strikes no holder off.
 - Succession goes by the size alone. Its floor is still a majority of the members, on which safety rests.
 - A newcomer that cannot be given the model gives up before it asks for admission.
 

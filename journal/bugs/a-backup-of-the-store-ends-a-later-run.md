@@ -8,8 +8,8 @@
 
 **Cause.** `store_read` in `consensus/storing.rs` takes any view of another run for a replacement. It looks neither at `may_be_rolled_back`, nor at whether that run's generation is the smaller. The guarantees say that a doubted store is treated as empty.
 
-**Fix.** A view says how many runs the store has held before its own, and which was the first. A doubted view of a run that is thus known to be earlier, or of a smaller generation, counts as none.
+**Fix.** A view lists the last 64 runs whose place it has taken. A doubted view of one of those counts as none.
 To take every doubted view of another run for none was dropped: on an etcd that is always doubted, two live runs would overwrite each other for ever.
-A backup still ends a run of another launch that began on an emptied store, since nothing then says which is the later.
+A backup still ends the run if it is more than 64 runs old, or if a run since has begun on an emptied store. Nothing then says which is the later.
 
 **Test.** `test_a_run_outlives_the_restore_of_a_backup_that_holds_an_earlier_run`. The simulator's store now also comes back with an earlier run.

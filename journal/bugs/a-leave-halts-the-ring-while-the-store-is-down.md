@@ -10,6 +10,6 @@
 
 **Fix.** A leaver relays until it, or a neighbour, has found that the store takes a write. If its time runs out first, it closes, and the ring stands still as after any death. `take_copy()` still stops the ring without that test.
 
-**Cost.** A leaver's first round waits for one test of the store, which takes up to 4 s if the store is silent.
+**Cost.** A leaver's first round waits for one test of the store, for at most 1 s. With no such limit, a silent store held the others up for 4 to 5 s.
 
 **Test.** `test_the_others_train_on_while_a_leaver_waits_for_the_store`, and the scripts `a_leaver_relays_while_the_store_takes_no_writes` and `a_leaver_that_cannot_reach_the_store_hands_over`.

@@ -118,6 +118,18 @@ def test_a_worker_that_has_closed_is_written_off_at_once_and_only_once(job: Job)
     assert [lost.worker for lost in others[0].write_offs] == ["w2"]
 
 
+@pytest.mark.parametrize("end", [ringsum.Ring.close, crash])
+def test_a_leavers_place_does_not_go_to_a_worker_that_has_been_replaced(job: Job, end) -> None:
+    *rings, replaced = job.found(4)
+    end(replaced)
+    job.step(rings)
+    job.step([*rings, leaver := job.join("w4", workers=4)])
+    leaving = job.start(leaver.leave, 600)
+    while not leaving.done():
+        job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES, ring.next_step)))
+    assert size_and_quorum(job) == (3, 2)
+
+
 def test_a_leaver_whose_time_runs_out_gives_its_place_up(job: Job) -> None:
     *others, leaver = rings = job.found(4)
     job.step(rings)

@@ -1,7 +1,10 @@
 """A worker enters a running job only with its weights, or if its script says that it needs none."""
 
+from concurrent import futures
+
 import pytest
 import ringsum
+from support import until
 from threaded_job import SHAPES, crash, gradient
 
 
@@ -45,3 +48,17 @@ def test_refused_newcomers_do_not_raise_the_quorum(job):
     assert all(isinstance(error, ringsum.JoinError) for error in errors)
     job.step(rings)
     assert rings[0].min_workers == 2
+
+
+def test_a_relaunch_without_state_outwaits_the_last_member_of_a_blocked_ring(job):
+    last, *others = rings = job.found(5)
+    job.step(rings)
+    crash(others.pop())
+    job.step([last, *others])
+    job.each(others, crash)
+    until(last.survivors)
+    first = job.start(job.join, "w1", workers=5)
+    assert not futures.wait([first], 2).done
+    crash(last)
+    rest = job.each(["w0", "w2", "w3", "w4"], lambda name: job.join(name, workers=5))
+    job.step([first.result(), *rest])

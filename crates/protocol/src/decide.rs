@@ -195,7 +195,12 @@ impl Decision<'_> {
         let awaited = holders.filter(|it| !(is_given_up(it) || goes(it))).count();
         if is_backed {
             let members = next.members.len();
-            next.quorum = after_leaves.within(members + awaited).of_ring(members);
+            // A leaver's place goes with it, and not to an absentee whose own has been filled.
+            let has_left = |it: &&Absentee| it.reason.has_left() || self.has_closed_leaving(it);
+            let was_member = |it: &&Absentee| view.rank_of(it.worker.incarnation).is_some();
+            let left = next.absent.iter().filter(was_member).filter(has_left).count();
+            let places = (members + awaited).min(view.quorum.workers - left);
+            next.quorum = after_leaves.within(places).of_ring(members);
         }
         // One side of a tie must not step alone, nor have the round commit on its own word.
         let is_alone = next.members.len() == 1 && !next.is_short();
@@ -235,14 +240,17 @@ impl Decision<'_> {
         if departures == 0 { quorum } else { quorum.within(places - departures) }
     }
 
-    /// A leaver that closes before it has been let go has left all the same.
-    fn is_given_up(&self, Absentee { worker, reason, .. }: &Absentee) -> bool {
-        let of = worker.incarnation;
-        let was_leaving =
-            || self.view.rank_of(of).is_some_and(|it| self.reports.leaving.contains(it));
+    fn is_given_up(&self, absentee: &Absentee) -> bool {
+        let of = absentee.worker.incarnation;
         self.proposals.contains(&Proposal::WriteOff { of })
             || self.proposals.contains(&Proposal::GaveUp { of })
-            || (*reason == Reason::Closed && was_leaving())
+            || self.has_closed_leaving(absentee)
+    }
+
+    /// A leaver that closes before it has been let go has left all the same.
+    fn has_closed_leaving(&self, Absentee { worker, reason, .. }: &Absentee) -> bool {
+        let rank = || self.view.rank_of(worker.incarnation);
+        *reason == Reason::Closed && rank().is_some_and(|it| self.reports.leaving.contains(it))
     }
 
     fn is_said_gone(&self, worker: Incarnation) -> bool {
@@ -522,7 +530,7 @@ pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
 pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
     let mut view = View {
         run,
-        lineage: (run, 0),
+        earlier_runs: Vec::new(),
         launch: Launch::default(),
         is_lockstep: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },

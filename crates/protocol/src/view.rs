@@ -11,6 +11,8 @@ use crate::handover::Parts;
 use crate::quorum::Quorum;
 use crate::wishes::{ByKind, Kind};
 
+const EARLIER_RUNS_KEPT: usize = 64;
+
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
@@ -353,8 +355,8 @@ pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
     /// name.
     pub run: u64,
-    /// The first of the runs that the store has held one after another, and how many came before ours.
-    pub lineage: (u64, u64),
+    /// The runs whose place it has taken, one after another. The latest is the first.
+    pub earlier_runs: Vec<u64>,
     /// Of the workers that bootstrapped it.
     pub launch: Launch,
     /// See [`lockstep`](crate::lockstep).
@@ -391,16 +393,15 @@ impl View {
 
     /// As the first view of a run that takes the place of the `last`.
     pub fn following(self, last: Option<&Self>) -> Self {
-        let lineage = last.map(|it| (it.lineage.0, it.lineage.1.saturating_add(1)));
-        Self { lineage: lineage.unwrap_or(self.lineage), ..self }
+        let runs =
+            last.into_iter().flat_map(|it| [it.run].into_iter().chain(it.earlier_runs.clone()));
+        Self { earlier_runs: runs.take(EARLIER_RUNS_KEPT).collect(), ..self }
     }
 
-    /// Whether our run is known to have begun after that of the `other`.
+    /// Whether our run is known to have begun after that of the `other`. Generations would not do,
+    /// since each launch by hand counts its own from zero.
     pub fn succeeds(&self, other: &Self) -> bool {
-        let is_heir = self.lineage.0 == other.lineage.0 && self.lineage.1 > other.lineage.1;
-        self.run != other.run
-            && !other.launch.follows(self.launch)
-            && (is_heir || self.launch.follows(other.launch))
+        self.earlier_runs.contains(&other.run)
     }
 
     /// Without the marks that only the store's copy has.

@@ -38,6 +38,8 @@ pub enum Input {
     Packet(Incarnation, Packet),
     Suspect(Incarnation, Fault),
     Read(Result<Stored, String>),
+    /// The store has refused the write that went with this read.
+    ReadOnly(Stored),
     Swapped(Result<(), String>),
     LookedUp(Option<Arc<View>>),
     Query(Peer, CallId, Query),

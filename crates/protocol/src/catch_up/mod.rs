@@ -412,7 +412,9 @@ impl<S: Kept> CatchUp<S> {
             return;
         }
         // An admission would raise the job's size, and its quorum, for a worker that must then go.
-        if self.needs_step_zero && self.target.step > 0 {
+        // But a ring that cannot go on may be about to die, and leave the job to us.
+        let goes_on = self.ring.as_ref().is_some_and(|it| it.blocked.is_none() && !it.stalled);
+        if self.needs_step_zero && self.target.step > 0 && (goes_on || worker.rank().is_some()) {
             return self.fail(Failure::HasStepped(self.target.step));
         }
         let view = worker.view().clone();

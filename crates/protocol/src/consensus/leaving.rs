@@ -34,6 +34,8 @@ pub(super) enum Leaving {
 /// So many members are told that a leaver gives up.
 const TOLD_OF_GIVING_UP: usize = 2;
 const TELL_EVERY: Duration = Duration::from_millis(100);
+/// A silent store must not hold the others up for longer.
+const FIRST_TEST_WITHIN: Duration = Duration::from_secs(1);
 const ASK_STORE_EVERY: Duration = Duration::from_millis(500);
 
 /// A view that lets us go has taken effect by our acknowledgement, which the others may lack.
@@ -248,12 +250,17 @@ impl Consensus {
     }
 
     /// Whether our next attempt is to wait. We may be able to go with no further round.
-    pub fn awaits_first_test(&self) -> bool {
-        self.needs_store() && !self.stay.has_tested_store
+    pub fn awaits_first_test(&self, now: Duration) -> bool {
+        let is_early =
+            self.stay.since.is_none_or(|at| now < at + FIRST_TEST_WITHIN * self.stretch());
+        self.needs_store() && !self.stay.has_tested_store && is_early
     }
 
     /// So that we know how it is when our time to step out comes. Only we may be cut off from it.
     fn watch_store_to_leave(&mut self, now: Duration) {
+        if self.is_leaving() {
+            self.stay.since.get_or_insert(now);
+        }
         if self.awaits_store(now + STORE_SEEN_FOR / 2) {
             self.check_store_is_up(now);
         }

@@ -104,8 +104,8 @@ pub enum Output {
     /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time. The
     /// read must take away any challenge, unless the store holds a view without us.
     ReadStore {
-        /// Our ring may choose to stop, and only a write could undo that. So the read must fail
-        /// unless the store also takes a write, to some other key.
+        /// Our ring may choose to stop, and only a write could undo that. So also write to
+        /// some other key, and if that fails, first call [`Consensus::store_refused_test`].
         tests: bool,
     },
     /// Answer with [`Consensus::store_swapped`].
@@ -158,6 +158,7 @@ enum StoreCall {
         held_proposals: bool,
         /// Its answer may have our ring stop.
         is_a_test: bool,
+        is_refused: bool,
         surely_dead: MemberSet,
     },
     /// From outside a short ring, all of whose members we knew to be dead when we called.

@@ -20,6 +20,7 @@ pub(super) enum WayOut {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stay {
+    pub since: Option<Duration>,
     /// How long we will stay, until that time has come.
     pub until: Option<Duration>,
     /// The leavers in the last vote of these very members, and we if we have become one since.

@@ -25,8 +25,13 @@ impl Consensus {
             let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
             let surely_dead = self.surely_dead();
             let (is_a_test, tests) = (tests || self.is_stopped(), tests && !self.is_stopped());
-            self.store_call =
-                Some(StoreCall::Read { asked_in, held_proposals, is_a_test, surely_dead });
+            self.store_call = Some(StoreCall::Read {
+                asked_in,
+                held_proposals,
+                is_a_test,
+                is_refused: false,
+                surely_dead,
+            });
             self.store_watched = now;
             self.outputs.push_back(Output::ReadStore { tests });
         }
@@ -123,10 +128,29 @@ impl Consensus {
         }
     }
 
+    /// The read that went with it still counts, and renews our lease.
+    pub fn store_refused_test(&mut self) {
+        if let Some(StoreCall::Read { is_refused, .. }) = &mut self.store_call {
+            *is_refused = true;
+        }
+    }
+
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let (asked_in, held_proposals, is_a_test, mut surely_dead) = match self.store_call.take() {
-            Some(StoreCall::Read { asked_in, held_proposals, is_a_test, surely_dead }) => {
-                (asked_in, held_proposals, is_a_test, surely_dead)
+        let (asked_in, has_passed, mut surely_dead) = match self.store_call.take() {
+            Some(StoreCall::Read {
+                asked_in,
+                held_proposals,
+                is_a_test,
+                is_refused,
+                surely_dead,
+            }) => {
+                let has_passed = is_a_test && !is_refused && result.is_ok();
+                self.store_is_up = held_proposals && has_passed;
+                if is_a_test {
+                    self.vouch_for_store(has_passed);
+                    self.stay.has_tested_store |= self.is_leaving();
+                }
+                (asked_in, has_passed, surely_dead)
             }
             Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
                 if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
@@ -136,11 +160,6 @@ impl Consensus {
             }
             _ => return,
         };
-        self.store_is_up = held_proposals && result.is_ok();
-        if is_a_test {
-            self.vouch_for_store(result.is_ok());
-            self.stay.has_tested_store |= self.is_leaving();
-        }
         let Stored { version, view, may_be_rolled_back, empty_for } = match result {
             Ok(stored) => stored,
             Err(mut error) => {
@@ -157,7 +176,7 @@ impl Consensus {
         if view.is_some() {
             self.alibi.note_view_in_store(self.store_watched);
         }
-        if is_a_test {
+        if has_passed {
             self.bypass_the_overdue(now);
             self.note_store_is_up(now);
         }

@@ -240,6 +240,42 @@ fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage(
     assert!(a.is_clear());
 }
 
+/// The later launch counts its generations from zero again.
+#[test]
+fn a_doubted_store_shows_a_run_that_it_has_been_replaced_whatever_its_generation() {
+    let mut old = first_view();
+    old.launch.generation = 1;
+    let new = View { run: 1, ..first_view() }.following(Some(&old));
+    let is_replaced = |ours: &View, theirs: &View| {
+        let mut a = member_a(ours.clone());
+        a.read_store(SECOND);
+        a.store_read(stored(theirs.clone(), true), SECOND);
+        a.outputs.iter().any(|output| matches!(output, Output::Replaced))
+    };
+    assert_eq!([is_replaced(&old, &new), is_replaced(&new, &old)], [true, false]);
+}
+
+#[test]
+fn a_leaver_relays_after_a_second_though_the_store_is_silent() {
+    let mut a = member_a(first_view());
+    a.leave(Duration::ZERO);
+    a.tick_leaving(SECOND);
+    assert_eq!([SECOND, 2 * SECOND].map(|now| a.awaits_first_test(now)), [true, false]);
+}
+
+#[test]
+fn a_store_that_refuses_the_test_stops_no_ring_and_still_renews_its_lease() {
+    let mut a = member_a(first_view());
+    a.propose(Proposal::Admit { candidate: candidate("e", 4, &[]), ring: a.view.ring });
+    for now in (1..1000).map(|seconds| seconds * SECOND) {
+        a.wake(Duration::ZERO, now);
+        a.tick(now);
+        a.store_refused_test();
+        a.store_read(stored(first_view(), false), now);
+        assert!(!a.is_stopped());
+    }
+}
+
 /// A link broke before the last commit had come. d has made that commit, and closed.
 #[test]
 fn a_wait_for_the_last_round_brings_no_view_once_that_has_committed() {

@@ -96,6 +96,10 @@ impl<B: Backend> Worker<B> {
         self.consensus.hold_the_lease();
     }
 
+    pub fn store_refused_test(&mut self) {
+        self.consensus.store_refused_test();
+    }
+
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
         self.consensus.store_read(result, now);
     }

@@ -296,7 +296,7 @@ impl<B: Backend> Worker<B> {
             // A gradient from a model that is about to be replaced must not leave.
             let is_usable = !self.catch_up.needs_snapshot()
                 && !self.consensus.awaits_heirs()
-                && !self.consensus.awaits_first_test();
+                && !self.consensus.awaits_first_test(now);
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
             let Self { consensus, backend, fetching, .. } = self;
             self.exchange.start(consensus, submission, (backend, fetching), now);

@@ -110,10 +110,12 @@ impl Node {
                     )));
                 }
                 node.warn_of_the_store();
-                let stored = stored.and_then(|it| tested.map(|()| it));
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let ours = node.update(|State { worker, .. }, now| {
+                    if tested.is_err() {
+                        worker.store_refused_test();
+                    }
                     worker.store_read(stored, now);
                     worker.consensus().view().clone()
                 });

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ringsum_protocol::{Absentee, Incarnation, Quorum, Reason, RingId, View};
+use ringsum_protocol::{Absentee, Incarnation, Peer, Quorum, Reason, RingId, View};
 
 use super::promise;
 use crate::tokens::Name;
@@ -53,6 +53,12 @@ impl Words {
         let may_shrink =
             left > 0 || is_let_go || is_written_off || lacked_founders || !said.is_empty();
         promise!("quorum", may_shrink || workers >= before.workers, "{now:?} follows {before:?}");
+        let has_left =
+            |it: &&&Peer| next.absentee(&it.name).is_some_and(|it| it.reason == Reason::Left);
+        let most = (before.workers - evicted.iter().filter(has_left).count())
+            .max(members)
+            .max(now.floor());
+        promise!("quorum", next.is_short() || workers <= most, "{now:?} keeps a leaver's place");
         let places = places(next);
         promise!("quorum", next.is_short() || workers <= places, "{now:?} has {places} places");
     }

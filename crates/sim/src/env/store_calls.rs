@@ -46,10 +46,13 @@ impl Env {
 
     fn apply(&mut self, operation: Operation) -> Option<Input> {
         match operation {
-            Operation::Swap { .. } | Operation::Say { .. } | Operation::Read { tests: true }
+            Operation::Swap { .. } | Operation::Say { .. }
                 if self.now() < self.store.full_until =>
             {
                 failure(&operation)
+            }
+            Operation::Read { tests: true } if self.now() < self.store.full_until => {
+                Some(Input::ReadOnly(self.store.read(self.now(), &mut self.rng)))
             }
             Operation::Read { .. } => {
                 Some(Input::Read(Ok(self.store.read(self.now(), &mut self.rng))))

@@ -188,6 +188,10 @@ impl Process {
                     self.worker.read_note(&env.store.note, now);
                 }
             }
+            Input::ReadOnly(stored) => {
+                self.worker.store_refused_test();
+                self.worker.store_read(Ok(stored), now);
+            }
             Input::Swapped(result) => self.worker.store_swapped(result, now),
             Input::LookedUp(view) => self.worker.looked_up(view.as_deref()),
             Input::Query(from, id, query) => self.answer(&from, id, query, env),

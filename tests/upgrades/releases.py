@@ -10,7 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 SCRIPTS = Path(__file__).with_name("scripts")
-FIRST, SECOND, LAST = "ace43432", "a7a2fd91", "366eaa30"
+FIRST, SECOND, THIRD, LAST = "ace43432", "a7a2fd91", "366eaa30", "02a09384"
 RINGSUM = [sys.executable, "-m", "ringsum"]
 
 

@@ -1,4 +1,4 @@
-"""The last release's examples, snippets and commands, on today's code."""
+"""The last two releases' examples, snippets and commands, on today's code."""
 
 import json
 import re
@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 import pytest
 import torch
-from releases import LAST, RINGSUM, ROOT, SCRIPTS, environment, run, source
+from releases import LAST, RINGSUM, ROOT, SCRIPTS, THIRD, environment, run, source
 from safetensors.torch import load_file, load_model
 
 pytestmark = pytest.mark.long
@@ -18,12 +18,18 @@ BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.
 # The other guides' blocks are fragments, or need a fleet.
 GUIDES = ["checkpoints", "collectives", "data", "interface", "job", "pytorch", "replicas"]
 CHANGELOG = (ROOT / "CHANGELOG.md").read_text()
+HEADINGS = {THIRD: "## 0.2.0 with fixes\n", LAST: "## 0.3.0\n"}
+
+
+@pytest.fixture(params=[THIRD, LAST])
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def shell(tmp_path):
+def shell(release, tmp_path):
     """Runs a command beside the old examples, and returns what it printed."""
-    (tmp_path / "examples").symlink_to(source(LAST) / "examples")
+    (tmp_path / "examples").symlink_to(source(release) / "examples")
 
     def succeed(command):
         ended = run(None, tmp_path, "bash", "-euo", "pipefail", "-c", command)
@@ -33,14 +39,14 @@ def shell(tmp_path):
     return succeed
 
 
-def blocks(document):
-    found = BLOCK.findall((source(LAST) / document).read_text())
+def blocks(release, document):
+    found = BLOCK.findall((source(release) / document).read_text())
     return [(kind, code) for excuse, kind, code in found if not excuse and kind in ("python", "sh")]
 
 
 @pytest.mark.parametrize("document", ["README.md", *(f"docs/{name}.md" for name in GUIDES)])
-def test_a_guides_snippets_run(document, shell, tmp_path):
-    for language, code in blocks(document):
+def test_a_guides_snippets_run(document, release, shell, tmp_path):
+    for language, code in blocks(release, document):
         if language == "sh":
             shell(code)
         elif "import" in code:
@@ -48,13 +54,13 @@ def test_a_guides_snippets_run(document, shell, tmp_path):
             shell("rm -rf exp *.pt; ringsum run -n 2 -- python train.py; rm -rf exp *.pt")
 
 
-def test_the_changelog_names_each_documented_name_that_is_gone(tmp_path):
+def test_the_changelog_names_each_documented_name_that_is_gone(release, tmp_path):
     old, new = (
-        run(each, tmp_path, sys.executable, SCRIPTS / "interface.py") for each in (LAST, None)
+        run(each, tmp_path, sys.executable, SCRIPTS / "interface.py") for each in (release, None)
     )
     assert old.returncode == new.returncode == 0, old.stdout + new.stdout
-    guides = "".join(path.read_text() for path in (source(LAST) / "docs").glob("*.md"))
-    upgrading = CHANGELOG[: CHANGELOG.index("## 0.2.0")]
+    guides = "".join(path.read_text() for path in (source(release) / "docs").glob("*.md"))
+    upgrading = CHANGELOG[: CHANGELOG.index(HEADINGS[release])]
 
     def is_in(text, word):
         code = " ".join(re.findall(r"`+([^`]+)`+", text))
@@ -64,7 +70,8 @@ def test_the_changelog_names_each_documented_name_that_is_gone(tmp_path):
     gone = sorted(line.split()[1:] for line in gone if line.startswith("ringsum"))
     print(*gone, sep="\n")
     documented = [x for x in gone if x[-1].startswith("-") or all(is_in(guides, y) for y in x)]
-    assert documented and not [each for each in documented if not is_in(upgrading, each[-1])]
+    assert documented or release == LAST
+    assert not [each for each in documented if not is_in(upgrading, each[-1])]
 
 
 @pytest.mark.parametrize(
@@ -89,17 +96,22 @@ def test_an_example_or_command_runs(command, shell):
     shell(command)
 
 
-def test_the_recipe_goes_on_from_its_old_folder(shell, tmp_path):
+def test_the_recipe_goes_on_from_its_old_folder(release, shell, tmp_path):
     shell("python examples/recipe/prepare.py build/recipe/data --every=12")
     train = "run -n 2 --restarts 3 -- python examples/recipe/train.py --num-epochs"
-    assert run(LAST, tmp_path, *RINGSUM, *train.split(), 1).returncode == 0
+    assert run(release, tmp_path, *RINGSUM, *train.split(), 1).returncode == 0
     shell(f"ringsum {train} 2")
     shell("python examples/recipe/decode.py build/recipe/exp --epochs=1")
 
 
-def test_the_whisper_example_goes_on_from_its_old_pause(shell, tmp_path):
+def test_the_whisper_example_goes_on_from_its_old_pause(release, shell, tmp_path):
     words = "run -n 2 -- python examples/recipe/finetune_whisper.py --epochs 1"
-    options = {"cwd": tmp_path, "env": environment(LAST), "stdout": subprocess.PIPE, "text": True}
+    options = {
+        "cwd": tmp_path,
+        "env": environment(release),
+        "stdout": subprocess.PIPE,
+        "text": True,
+    }
     with subprocess.Popen([*RINGSUM, *words.split()], **options) as job:
         assert any("step 0:" in line for line in job.stdout)
         job.terminate()
@@ -109,12 +121,12 @@ def test_the_whisper_example_goes_on_from_its_old_pause(shell, tmp_path):
     assert "step 0:" not in printed and "%, then " in printed
 
 
-def test_an_export_with_tied_weights_says_how_to_load_it(shell, tmp_path):
+def test_an_export_with_tied_weights_says_how_to_load_it(release, shell, tmp_path):
     tie = "model.again = torch.nn.Linear(256, 256)\nmodel.again.weight = model.weight\n"
-    script = blocks("README.md")[0][1].replace("optimizer = ", f"{tie}optimizer = ")
-    assert run(LAST, tmp_path, sys.executable, "-c", script).returncode == 0
+    script = blocks(release, "README.md")[0][1].replace("optimizer = ", f"{tie}optimizer = ")
+    assert run(release, tmp_path, sys.executable, "-c", script).returncode == 0
     assert "safetensors.torch.load_model" in shell("ringsum export exp model.safetensors")
-    assert run(LAST, tmp_path, *RINGSUM, "export", "exp", "old.safetensors").returncode == 0
+    assert run(release, tmp_path, *RINGSUM, "export", "exp", "old.safetensors").returncode == 0
     model = torch.nn.Linear(256, 256)
     model.again = torch.nn.Linear(256, 256)
     model.again.weight = model.weight
@@ -122,8 +134,8 @@ def test_an_export_with_tied_weights_says_how_to_load_it(shell, tmp_path):
     torch.testing.assert_close(model.state_dict(), load_file(tmp_path / "old.safetensors"))
 
 
-def test_the_commands_for_a_jobs_folder_work(shell, tmp_path):
-    (tmp_path / "train.py").write_text(blocks("docs/job.md")[0][1])
+def test_the_commands_for_a_jobs_folder_work(release, shell, tmp_path):
+    (tmp_path / "train.py").write_text(blocks(release, "docs/job.md")[0][1])
     shell("ringsum drill -- python train.py")
     shell("ringsum run -n 2 -- python train.py; ringsum checkpoints exp")
     shell("ringsum export exp model.safetensors; ringsum export exp b.pt --tag best --part model")
@@ -132,8 +144,8 @@ def test_the_commands_for_a_jobs_folder_work(shell, tmp_path):
     shell("ringsum rollback 100 exp --skip-batches 5; ringsum run -n 2 -- python train.py")
 
 
-def test_the_fleet_guides_commands_work(shell, tmp_path, monkeypatch):
-    script = blocks("README.md")[0][1]
+def test_the_fleet_guides_commands_work(release, shell, tmp_path, monkeypatch):
+    script = blocks(release, "README.md")[0][1]
     (tmp_path / "train.py").write_text(script.replace("epochs=10", "epochs=100_000"))
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = f"127.0.0.1:{free.getsockname()[1]}"

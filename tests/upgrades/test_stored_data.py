@@ -8,7 +8,7 @@ from collections import Counter
 import numpy as np
 import pytest
 import torch
-from releases import FIRST, LAST, RINGSUM, SCRIPTS, SECOND, made_once, run
+from releases import FIRST, LAST, RINGSUM, SCRIPTS, SECOND, THIRD, made_once, run
 from ringsum.checkpoints import Folder
 from s3_server import client_of, s3_environment  # noqa: F401
 
@@ -77,7 +77,7 @@ def check_the_jobs_resume(folder, options, ending, *words):
     return ended.stdout
 
 
-@pytest.mark.parametrize("release", [SECOND, LAST])
+@pytest.mark.parametrize("release", [SECOND, THIRD, LAST])
 @pytest.mark.parametrize("ending", ["pause", "kill"])
 @pytest.mark.parametrize(
     "kind", ["tensors", "own", "version", "order", "records", "durations", "stream", "read-ahead"]
@@ -87,7 +87,7 @@ def test_a_job_resumes_on_fewer_workers_with_what_it_owes(release, ending, kind,
     assert "afresh" not in check_the_jobs_resume(tmp_path, ["-n2"], ending, kind, "plain", "exp")
 
 
-@pytest.mark.parametrize("release", [SECOND, LAST])
+@pytest.mark.parametrize("release", [SECOND, THIRD, LAST])
 @pytest.mark.parametrize(
     ("ending", "kind", "then", "now"),
     [
@@ -103,7 +103,7 @@ def test_a_job_of_replicas_resumes_in_any_layout(release, ending, kind, then, no
     check_the_jobs_resume(tmp_path, options, ending, kind, now, "exp")
 
 
-@pytest.mark.parametrize("release", [SECOND, LAST])
+@pytest.mark.parametrize("release", [SECOND, THIRD, LAST])
 @pytest.mark.parametrize(("ending", "kind"), [("pause", "durations"), ("kill", "stream")])
 def test_a_job_resumes_from_s3(release, ending, kind, tmp_path, s3_environment):  # noqa: F811
     words = ending, kind, "plain", f"s3://tests/{release}/{kind}"
@@ -112,7 +112,7 @@ def test_a_job_resumes_from_s3(release, ending, kind, tmp_path, s3_environment):
         check_the_jobs_resume(tmp_path, ["-n3"], *words)
 
 
-@pytest.mark.parametrize("release", [SECOND, LAST])
+@pytest.mark.parametrize("release", [SECOND, THIRD, LAST])
 @pytest.mark.parametrize("kind", ["mix", "endless"])
 def test_a_stream_goes_on_as_under_its_own_release(release, kind, tmp_path):
     words = "pause", kind, "plain", "exp"
@@ -135,11 +135,10 @@ FRAMEWORKS = ["accelerate", "fabric", "lightning", "speechbrain", "transformers"
     [
         *[
             (release, "kill", way)
-            for release in (FIRST, SECOND, LAST)
+            for release in (FIRST, SECOND, THIRD, LAST)
             for way in ("loader", "inexact", "lengths", *FRAMEWORKS)
         ],
-        (SECOND, "pause", "transformers"),
-        (LAST, "pause", "transformers"),
+        *[(release, "pause", "transformers") for release in (SECOND, THIRD, LAST)],
     ],
 )
 def test_a_script_resumes_at_its_batch(release, ending, way, tmp_path, monkeypatch):
@@ -158,7 +157,7 @@ def test_a_script_resumes_at_its_batch(release, ending, way, tmp_path, monkeypat
         assert ("written off" in ended.stdout) == (way == "inexact")
 
 
-@pytest.mark.parametrize("release", [FIRST, SECOND, LAST])
+@pytest.mark.parametrize("release", [FIRST, SECOND, THIRD, LAST])
 def test_sums_are_conserved_across_a_rings_state(release, tmp_path):
     copy_what_it_left(release, tmp_path, ["-n2"], "with_numpy.py")
     ended = launch(None, tmp_path, ["-n2"], "with_numpy.py")

@@ -2,6 +2,7 @@
 
 import random
 
+import ringsum
 import torch
 import witness
 from ringsum.torch import Batches, Job, Stream
@@ -53,7 +54,8 @@ def endless(seed):
 
 
 def upgraded(**step):
-    return {} if witness.is_old else step
+    """What the changelog of 0.3.0 asks of a script."""
+    return step if not witness.is_old or "/02a09384/" in ringsum.__file__ else {}
 
 
 numbers = TensorDataset(torch.arange(ITEMS))
@@ -73,7 +75,8 @@ data = {
     "read-ahead": lambda: stream([*range(8)], num_workers=1, **upgraded(min_items=24)),
 }[kind]()
 
-model, options = Model(), upgraded(exact_saves=True)  # So that the last save shows what is owed.
+model = Model()
+options = {} if witness.is_old else {"exact_saves": True}  # The last save shows what is owed.
 if layout != "plain":
     torch.distributed.init_process_group("gloo")
     options["replica"] = torch.distributed.group.WORLD

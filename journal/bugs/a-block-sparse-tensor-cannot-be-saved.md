@@ -1,6 +1,6 @@
 # A block-sparse tensor could not be saved
 
-**Fixed. A fix caused it, and it was never released..**
+**Fixed. A fix caused it, and it was never released.**
 
 **Found by.** A reading of the fixes to saves.
 

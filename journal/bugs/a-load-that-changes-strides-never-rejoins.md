@@ -1,6 +1,6 @@
 # A load that changed strides never rejoined
 
-**Fixed. A fix caused it, and it was never released..**
+**Fixed. A fix caused it, and it was never released.**
 
 **Found by.** A test of the fixes to saves, on real processes.
 

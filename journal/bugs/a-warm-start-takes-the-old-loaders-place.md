@@ -1,6 +1,6 @@
 # A warm start takes the old loader's place
 
-**Partly fixed. A fix caused it..**
+**Partly fixed. A fix caused it.**
 
 **Found by.** A test of the fixes to the frameworks, on real processes.
 

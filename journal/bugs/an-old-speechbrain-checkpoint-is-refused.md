@@ -1,6 +1,6 @@
 # An old SpeechBrain checkpoint was refused
 
-**Fixed. A fix caused it, and it was never released..**
+**Fixed. A fix caused it, and it was never released.**
 
 **Found by.** An existing test.
 
@@ -8,7 +8,7 @@
 
 **Cause.** [Each ring now loads its own key](one-more-ring-drops-every-owed-sum.md), and any error of a load was taken for a misfit.
 
-**Fix.** Where the rings differ in number, a state that does not fit is left out, aloud if it held anything. Other errors pass through.
+**Fix.** Where the rings differ in number, a state with other weights is left out, aloud if it held anything. Other errors pass through.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # Late buffers kept a restarted worker out
 
-**Fixed. A fix caused it, and it was never released..**
+**Fixed. A fix caused it, and it was never released.**
 
 **Found by.** A test of the fixes to saves, on real processes.
 

@@ -1,6 +1,6 @@
 # Numbered parts lost their fallback
 
-**Fixed. A fix caused it, and it was never released..**
+**Fixed. A fix caused it, and it was never released.**
 
 **Found by.** A test of the fixes to saves, on real processes.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `Hooks.load_state_dict` loads nothing if the number of rings differs. It then warns only if the checkpoint was not exact, though an exact one holds a sum to lose.
 
-**Fix.** Each ring loads the state that has its key, and a state with no ring is written off aloud. Keys go by the order of set-up, so a new module that comes before the old ones has their sums written off, aloud.
+**Fix.** Where the rings differ in number, each loads the state that was saved with its weights. A state with no ring is written off aloud.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # Trainer ended early after a change of accumulation
 
-**Fixed..**
+**Fixed.**
 
 **Found by.** A test of the fixes to the frameworks, on real processes.
 

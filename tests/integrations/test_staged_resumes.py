@@ -81,6 +81,20 @@ def test_an_unnamed_late_loader_takes_no_place_whose_size_is_unknown():
     assert unclaimed.claim(40, None) is None and unclaimed.claim(40, "second")
 
 
+@pytest.mark.parametrize(("resumes", "first"), [(True, 8), (False, 1)])
+def test_fabrics_second_model_resumes_alone_or_gives_only_its_weights(resumes, first, tmp_path):
+    staged("fabrics_warm_start", tmp_path).succeeded()
+    job = staged("fabrics_warm_start", tmp_path, more={"resumes": resumes}).succeeded()
+    assert [step for step, _ in job.recorded("batch")[0]] == [*range(first, 10)]
+
+
+def test_a_place_that_the_script_has_overruled_is_not_kept():
+    saved = {"places": [{"epoch": 3, "total": 3}], "marks": [[]], "dataset_sizes": [16]}
+    (unclaimed := Unclaimed()).keep(saved, 0)
+    unclaimed.give_up(16)
+    assert not unclaimed.rows
+
+
 @is_open("a-warm-start-takes-the-old-loaders-place")
 def test_a_warm_start_on_other_data_of_one_size_begins_at_its_start(tmp_path):
     staged("accelerates_warm_start", tmp_path, more={"kills": [6]})

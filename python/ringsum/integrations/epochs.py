@@ -151,6 +151,8 @@ class Epochs:
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that has no place, such as one of DDP's. 0 begins the data afresh."""
         epoch, position = divmod(steps, self.steps_per_epoch) if steps else (0, 0)
+        if self.unclaimed and not self._loaded:
+            self.unclaimed.give_up(self.dataset_size)
         old = self._loaded if self._loaded and self._loaded.epoch == epoch else Place()
         mark = old.mark.moved_to(position * GradientState().num_steps)
         self._loaded = Place(epoch, mark, old.order)

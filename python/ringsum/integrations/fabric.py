@@ -8,7 +8,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from ringsum import replicas
-from ringsum.integrations.hooks import KEY
+from ringsum.integrations.hooks import KEY, load_into
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
 
@@ -51,11 +51,12 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         kind = replicas.DataParallel if "replica" in self.ringsum.settings else DataParallel
         self.model = kind(module, optimizers, **found | self.ringsum.next_settings())
         self.ringsum.states.append(self.model)
-        key = self.ringsum.key_of(self.model)
+        model = self.model
         for each in optimizers:
-            each.register_load_state_dict_post_hook(lambda _: self._claim(key))
-        if self.model.progress.source == "optimizer":
-            self._claim(key)
+            each.register_load_state_dict_post_hook(lambda _: self._claim(model))
+            each.register_step_post_hook(lambda *_: self._unclaimed.clear())
+        if model.progress.source == "optimizer":
+            self._claim(model)
         # The model that Fabric returns looks names up in the script's module, past our wrapper.
         names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
         names["is_leader"] = self.model.is_leader
@@ -93,9 +94,12 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
             self._unclaimed = ours
         return remainder
 
-    def _claim(self, key: str) -> None:
-        if key in self._unclaimed:
-            self.ringsum.load_state_dict({key: self._unclaimed.pop(key)})
+    def _claim(self, model: DataParallel) -> None:
+        """An optimizer has been loaded. At another step, it came from another checkpoint."""
+        state = self._unclaimed.get(key := self.ringsum.key_in(self._unclaimed, model))
+        if state and state.get("step") == model.progress.saved_step:
+            self._unclaimed[key] = {}
+            load_into(model, state)
 
     @property
     def _scaler(self) -> Any:

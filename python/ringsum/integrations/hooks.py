@@ -114,27 +114,26 @@ class Hooks:
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         """A checkpoint of plain DDP has nothing of ours, and resumes all the same."""
-        ours = self._by_key()
-        theirs = [key for key in saved if key.startswith("model") and ours]
-        for key in theirs:
-            if (model := ours.get(key)) is None:
+        unused = {key for key in saved if key.startswith("model") and self.states}
+        for model in self.states:
+            if (key := self.key_in(saved, model)) in unused:
+                unused.remove(key)
+                load_into(model, saved[key])
+        for key in sorted(unused):
+            if not (saved[key]["exact"] and isinstance(saved[key].get("codec"), str)):
                 logger.warning(
                     "the checkpoint's %s has not been set up, so its residuals are written off", key
                 )
-            elif "codec" in saved[key]:
-                try:
-                    model.ringsum_state.load_state_dict(saved[key])
-                except Unsupported:
-                    if ours.keys() == {*theirs}:
-                        raise
-                    if not (saved[key]["exact"] and isinstance(saved[key]["codec"], str)):
-                        logger.warning(
-                            "the checkpoint had other modules, so its residuals are written off"
-                        )
-            elif not saved[key]["exact"]:
-                logger.warning("the checkpoint followed no flush, so its residuals are written off")
-                if isinstance(model, DataParallel) and "step" in saved[key]:
-                    model.progress.tell(saved[key]["step"])
+
+    def key_in(self, saved: Mapping[str, Any], model: HookState | DataParallel) -> str:
+        """Of this model's state, if any. Where the script has other models, the weights tell."""
+        theirs, ours = [key for key in saved if key.startswith("model")], self._by_key()
+        if not theirs:
+            return ""
+        if ours.keys() == {*theirs}:
+            return next(key for key, each in ours.items() if each is model)
+        weights = model.ringsum_state.weights_digest()
+        return next((key for key in theirs if saved[key].get("weights") == weights), "")
 
     def _hook(self, module: nn.Module, step: Callable[[], int] | None) -> Any:
         summed = frozenset(each for each in module.parameters() if each.requires_grad)
@@ -157,12 +156,17 @@ class Hooks:
 
         return hook
 
-    def key_of(self, model: HookState | DataParallel) -> str:
-        """In `state_dict`."""
-        return f"model{self.states.index(model) or ''}"
-
     def _by_key(self) -> dict[str, HookState | DataParallel]:
-        return {self.key_of(each): each for each in self.states}
+        return {f"model{index or ''}": each for index, each in enumerate(self.states)}
+
+
+def load_into(model: HookState | DataParallel, state: Mapping[str, Any]) -> None:
+    if "codec" in state:
+        model.ringsum_state.load_state_dict(state)
+    elif not state["exact"]:
+        logger.warning("the checkpoint followed no flush, so its residuals are written off")
+        if isinstance(model, DataParallel) and "step" in state:
+            model.progress.tell(state["step"])
 
 
 def _state_of(model: HookState | DataParallel) -> dict[str, Any]:

@@ -24,6 +24,11 @@ class Unclaimed:
         rows = ({k: saved[k][at] for k in COLUMNS if k in saved} for at in range(prepared, count))
         self.rows = [{"loops": []} | row for row in rows if row["places"]]
 
+    def give_up(self, size: int | None) -> None:
+        """The script has itself placed a loader of so many samples."""
+        own = next((row for row in self.rows if row.get("dataset_sizes") == size), None)
+        self.rows = [row for row in self.rows if row is not own]
+
     def claim(self, size: int | None, stage: str | None) -> dict[str, Any] | None:
         """The columns for a loader of so many samples, as its loop over that stage begins.
 

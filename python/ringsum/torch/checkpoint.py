@@ -53,7 +53,7 @@ class RingsumState:
         lineage: Lineage,
     ) -> None:
         self._ring, self._progress, self.discards = ring, progress, discards
-        self._is_mid_step, self._digest = is_mid_step, weights_digest
+        self._is_mid_step, self.weights_digest = is_mid_step, weights_digest
         self._owner: int | None = None
         """The digest of the weights that the residuals go with, if those may have been replaced."""
         self._awaits_weights = False
@@ -89,7 +89,7 @@ class RingsumState:
         }
         return {
             "step": self._progress.steps_applied if self._progress else self._ring.model_step,
-            "weights": self._digest(),
+            "weights": self.weights_digest(),
             "codec": (text, owed) if owed else text,
             "exact": state["exact"],
         }
@@ -135,7 +135,7 @@ class RingsumState:
         paths = sorted(found, key=os.path.getmtime, reverse=True)
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
-        weights = self._digest()
+        weights = self.weights_digest()
         states = (torch.load(path, weights_only=True) for path in paths)
         fitting = next((state for state in states if state["weights"] == weights), None)
         self.load_state_dict(fitting or torch.load(paths[0], weights_only=True))
@@ -163,7 +163,7 @@ class RingsumState:
         is_dry = self._progress and not self._progress.has_trained
         if self._lineage.origin is None or (is_dry and self._owner is not None):
             self._lineage.excerpts = excerpts(self._parameters)
-            self._lineage.origin = self._digest()
+            self._lineage.origin = self.weights_digest()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "owed": {}, "exact": True})
         if self._awaits_state and (is_replaced or self._owner is None):
@@ -178,19 +178,19 @@ class RingsumState:
     def trained_weights(self) -> int | None:
         """Their digest, unless the script has loaded others, or has freed some for an export."""
         with suppress(RuntimeError):
-            return None if self._has_other_weights() else self._digest()
+            return None if self._has_other_weights() else self.weights_digest()
         return None
 
     def _before_loading(self, *_: object) -> None:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
-            self._owner, self._awaits_state = self._digest(), True
+            self._owner, self._awaits_state = self.weights_digest(), True
 
     def _digest_if_alone(self) -> int | None:
         return None if self.is_sharded else self.trained_weights()
 
     def _has_other_weights(self) -> bool:
-        return self._owner is not None and self._owner != self._digest()
+        return self._owner is not None and self._owner != self.weights_digest()
 
     def _afresh(self, *, is_of_this_model: bool) -> bytes:
         """The codec's state to go on with, when the saved one is of other tensors."""

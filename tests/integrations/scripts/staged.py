@@ -153,6 +153,36 @@ def fabrics_gan():
     finish(generator, critic)
 
 
+def fabrics_warm_start():
+    """It takes a checkpoint's weights alone, and then loads an optimizer's state of its own."""
+    fabric = lightning.Fabric(accelerator="cpu", strategy=for_fabric.RingsumStrategy())
+    fabric.launch()
+
+    def made():
+        model = nn.Linear(WIDTH, WIDTH)
+        return fabric.setup(model, torch.optim.Adam(model.parameters(), 0.01))
+
+    def train(model, optimizer, steps):
+        for step in model.steps(steps):
+            optimizer.zero_grad()
+            fabric.backward(model(X[step]).square().mean())
+            optimizer.step()
+            trial.record("batch", [step + 1, []])
+
+    model, optimizer = made()
+    if not os.path.exists("last"):
+        train(model, optimizer, 2)
+        train(*(second := made()), 7)
+        fabric.save("last", dict(zip("mo", second, strict=True)))
+    elif options.more["resumes"]:
+        fabric.load("last", {"m": model, "o": optimizer})
+        train(model, optimizer, 9)
+    else:
+        fabric.load("last", {"m": model})
+        optimizer.load_state_dict(optimizer.state_dict())
+        train(model, optimizer, 9)
+
+
 def kill_before(step):
     if step - 1 == options.more.get("killed_after"):
         os.kill(os.getpid(), signal.SIGKILL)

@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import numpy as np
-from open_bugs import is_open
 from support import until
 
 SETTINGS = {"shapes": {"w": (8,)}, "workers": 2, "min_workers": 1, "heartbeat_timeout": 1}
@@ -23,7 +22,6 @@ while True:
 """
 
 
-@is_open("a-replaced-worker-returns")
 def test_a_replaced_worker_stays_out_once_its_namesake_has_gone(job):
     command = [sys.executable, "-c", SLEEPER, job.coordinator.url, str(job.state_dir)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:

@@ -92,5 +92,8 @@ for step in range(first, STEPS):
 if rank == 0:
     result = {"losses": torch.stack(mean_losses), "scale": scaler.get_scale()}
     torch.save(module.state_dict() | result, folder / "result.pt")
+if way == "ddp":  # Gloo's threads can abort an interpreter that is ending, with no ringsum in it.
+    dist.barrier()
+    os._exit(0)
 if dist.is_initialized():
     dist.destroy_process_group()

@@ -3,6 +3,8 @@
 import math
 import os
 import re
+import subprocess
+import sys
 import threading
 from itertools import groupby
 from pathlib import Path
@@ -297,3 +299,10 @@ def test_a_worker_whose_loader_hangs_as_it_reads_ahead_names_the_batch_that_hang
     crew = launch(variant(Script, data=data, micro_batches=1, options=options), 2)
     named = crew.wait_for(lambda: re.search(r"has hung for .* of the shard (\d+)", crew.output()))
     assert named[1] == "80"
+
+
+@pytest.mark.parametrize("restarts", ["0", "2"])
+def test_the_launcher_tells_a_worker_whether_it_would_be_restarted(restarts):
+    words = "run", "-n1", f"--restarts={restarts}", "--", "printenv", "TORCHELASTIC_MAX_RESTARTS"
+    said = subprocess.check_output([sys.executable, "-m", "ringsum", *words], text=True)
+    assert said.split()[-1] == restarts

@@ -375,6 +375,8 @@ class Crew:
         self.progress.forget_a_run(worker)
         count = int(worker.env.get("RINGSUM_RESTART_COUNT") or 0) + worker.starts
         env = {OPENED: str(self.progress.opened) if self.knows_the_past else ""}
+        if "TORCHELASTIC_MAX_RESTARTS" not in worker.env:  # A hung worker exits only for a restart.
+            env["TORCHELASTIC_MAX_RESTARTS"] = str(self.restarts)
         worker.start(env | ({"RINGSUM_RESTART_COUNT": str(count)} if count else {}))
         if self.is_stopping:  # The signal came in between.
             worker.ask_to_stop()

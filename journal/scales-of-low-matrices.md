@@ -25,4 +25,4 @@ I first kept every shape under 2.25 bits, with one bit from 8 rows up and none b
 Two bits are too coarse for Chebyshev's inequality, so the tile checks that its scales add little noise. Dropping them when they failed that check gave the table's 0.033 and 0.0091.
 Now the tile first tries the same rungs on two shorter ladders.
 
-**What is left.** A matrix of over 32,768 columns was still taken for a vector if its model had fewer values than 256 such rows. [It now has scales](bugs/a-very-wide-matrix-has-no-column-scales.md).
+**What is left.** A matrix of over 32,768 columns is still taken for a vector if its model has fewer values than 256 such rows. [A fix was undone](bugs/a-very-wide-matrix-has-no-column-scales.md).

@@ -12,4 +12,4 @@
 
 **Cost.** This job gets 1.4x, where it had about 2x.
 
-**Test.** `test_a_plain_recipe_ends_near_float32[one-row]`. Left: a longer vector still shares its noise. `test_a_long_vectors_quiet_values_get_noise_near_their_own_size` is expected to fail. `tensor_bits=` avoids it.
+**Test.** `test_a_plain_recipe_ends_near_float32[one-row]`. Left: a longer vector still shares its noise. `test_quiet_columns_get_noise_near_their_own_size[one row]` is expected to fail. `tensor_bits=` avoids it.

@@ -32,10 +32,18 @@ def test_under_join_a_game_settles_as_it_does_in_float32(job, settings):
     assert distance(lambda it: summed(job, rings, [it, it])) < 1.2 * distance(lambda it: 2 * it)
 
 
-@is_open("a-matrix-of-one-row-has-no-column-scales")
-def test_a_long_vectors_quiet_values_get_noise_near_their_own_size(job):
-    rings, sizes = job.found(2, {"weight": (1, 8192)}), np.resize(np.float32([1, 0.03]), 8192)
-    gradients = sizes * np.random.default_rng(0).standard_normal((2, 1, 8192), "f4")
+@pytest.mark.parametrize(
+    "shape",
+    [
+        (16, 8192),
+        pytest.param((1, 8192), marks=is_open("a-matrix-of-one-row-has-no-column-scales")),
+        pytest.param((16, 40_000), marks=is_open("a-very-wide-matrix-has-no-column-scales")),
+    ],
+    ids=["usual", "one row", "very wide"],
+)
+def test_quiet_columns_get_noise_near_their_own_size(job, shape):
+    rings, sizes = job.found(2, {"weight": shape}), np.resize(np.float32([1, 0.03]), shape[1])
+    gradients = sizes * np.random.default_rng(0).standard_normal((2, *shape), "f4")
     errors = (summed(job, rings, gradients) - gradients.sum(0)) / sizes
     given(np.mean(errors[:, ::2] ** 2) < 2, "the loud values have their usual error")
     assert np.mean(errors[:, 1::2] ** 2) < 20

@@ -22,11 +22,8 @@ const LEAST_BLOCKS: usize = 32;
 const FINE_ROWS: usize = 24;
 /// A matrix of fewer rows is a vector.
 pub const LEAST_ROWS: usize = 2;
-/// No strip is lower, so that every block starts at a multiple of four values, as residuals need.
+/// A matrix that is too wide even for strips of this many rows is taken for a vector.
 const LEAST_STRIP: usize = 4;
-/// A matrix that is too wide even for those has longer blocks than its model's size allows, since its
-/// columns need their scales. Its strips then have up to so many rows.
-const WIDE_STRIP: usize = 16;
 /// Blocks that always travel as float32 are short, since each of their values takes so many bytes.
 const PLAIN_ROWS: usize = 4;
 
@@ -57,7 +54,7 @@ impl Tiling {
             [_, ref rest @ ..] => rest.iter().product(),
             [] => 1,
         };
-        if columns <= 1 || columns > MOST_BLOCK_LEN / LEAST_STRIP {
+        if columns <= 1 || columns > most_len(2 * LEAST_BLOCKS) / LEAST_STRIP {
             return Self::VECTOR;
         }
         // Short rows share a row of the tile, and so one scale.
@@ -73,10 +70,9 @@ impl Tiling {
         if height < LEAST_ROWS {
             return Self::VECTOR;
         }
-        let rows = match most_len(2 * LEAST_BLOCKS) / columns {
-            _ if SIDE * columns <= most_len(LEAST_BLOCKS) => SIDE,
-            fitting @ LEAST_STRIP.. => 1 << fitting.ilog2(),
-            _ => WIDE_STRIP.min(1 << (MOST_BLOCK_LEN / columns).ilog2()),
+        let rows = match SIDE * columns <= most_len(LEAST_BLOCKS) {
+            true => SIDE,
+            false => 1 << (most_len(2 * LEAST_BLOCKS) / columns).ilog2(),
         };
         Self { columns, rows, column_bits: if rows.min(height) < FINE_ROWS { 2 } else { 3 } }
     }
@@ -198,15 +194,5 @@ fn tiles_cover_every_value_once_in_place_and_packed() {
             }
         }
         assert!(covered.iter().all(|&times| times == [1, 1]), "{shape:?}");
-    }
-}
-
-#[test]
-fn a_block_of_any_matrix_has_a_multiple_of_four_values_and_is_not_too_long() {
-    for columns in (1..1_100_000).step_by(997) {
-        for model_len in [0, 30_000_000, usize::MAX] {
-            let len = Tiling::of(&[40, columns], model_len).block_len();
-            assert!(len.is_multiple_of(4) && len <= MOST_BLOCK_LEN, "{len} at {columns} columns");
-        }
     }
 }

@@ -116,7 +116,7 @@ fn a_rare_row_of_one_worker_puts_no_magnified_error_on_a_dense_column() {
 #[test]
 fn quiet_columns_of_a_low_or_very_wide_matrix_get_noise_of_their_own_size() {
     let low = [2, 4, 8, 16, 23].map(|rows| [rows, 1000]);
-    let wide = [[64, 8000], [24, 30_000], [20, 40_000], [4, 262_143]];
+    let wide = [[64, 8000], [24, 30_000]];
     for [rows, columns] in low.into_iter().chain(wide) {
         let mut ring = Ring::new(Tree::flat(1, 2), vec![tensor(&[rows, columns])], tuned(2, &[]));
         let is_quiet = |place: &usize| (place % columns).is_multiple_of(10);

@@ -136,7 +136,7 @@ So wider early steps gain little here, and would break 15x in every short run.
 
 Nothing mends it, so [it stays open](bugs/sgd-near-its-highest-rate-blows-up.md). `early_steps=50` with `feedback=1` would soften it at little cost. It has not been tried on spikes, buckets or deep trees, and so is no default.
 
-A lone SGD keeps the holdback, for its noise floor. Beside a second optimizer it loses it, since the two may play a game.
+A lone SGD keeps the holdback, for its noise floor. Beside Adam it loses it, and beside a second SGD, since the two may play a game. At first any two optimizers did, which took two Adams of another package from 9% to 18% on images.
 
 ### Where the optimizer is unknown
 

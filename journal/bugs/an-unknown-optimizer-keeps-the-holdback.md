@@ -4,7 +4,7 @@
 
 **Found by.** A black-box check of the compressed sum at 02a09384.
 
-**How it showed.** Under `join`, or with a lone optimizer that is not PyTorch's Adam or AdamW, a GAN ends at four times float32's distance. Plain recipes under such an Adam lose up to 10%.
+**How it showed.** Under `join`, or with optimizers that are not PyTorch's Adam or AdamW, a GAN ends at four times float32's distance. Plain recipes under such an Adam lose up to 10%.
 
 **Cause.** Nothing but the optimizer can take the error out of its second moment. The holdback makes up for the mean of that error, with a lag.
 

@@ -1,6 +1,6 @@
 # Residuals grow with short-lived workers
 
-**Partly fixed.** It remains in jobs that hold back: those under `join`, and those with a lone optimizer other than Adam.
+**Partly fixed.** It remains in jobs that hold back: those under `join`, and most of those without PyTorch's Adam.
 
 **Found by.** The studies of [handing over](../handing-over-a-residual.md) and of [the owed sum](../the-owed-sum.md).
 

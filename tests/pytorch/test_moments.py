@@ -6,6 +6,7 @@ import math
 import numpy as np
 import pytest
 import torch
+from open_bugs import is_open
 from ringsum.torch import moments
 from torch import nn
 from torch.optim import Adam, AdamW
@@ -183,6 +184,31 @@ def test_a_step_in_float32_and_a_gradient_of_the_scripts_own_are_not_corrected(w
         assert optimizer.state[module.weight]["exp_avg_sq"].equal(
             theirs.state[other.weight]["exp_avg_sq"]
         )
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"tuning": {"shrink": 5}},
+        pytest.param({}, marks=is_open("a-tuned-predictor-ends-worse-without-the-holdback")),
+    ],
+    ids=["holdback", "default"],
+)
+def test_adam_without_momentum_has_float32s_noise_floor(job, wrap, settings):
+    def floor(rank):
+        module, found = layer(), []
+        optimizer = Adam(module.parameters(), 0.3, betas=(0.0, 0.95), eps=1)
+        model = module if rank is None else wrap(module, optimizer, rank, 2, **settings)
+        for step in range(300):
+            noise = torch.randn(2, *SHAPE, generator=torch.Generator().manual_seed(step))
+            target = noise.mean(0) if rank is None else noise[rank]
+            optimizer.zero_grad()
+            (model(torch.eye(SHAPE[1])).T - target).square().sum().backward()
+            optimizer.step()
+            found.append(module.weight.detach().square().mean().item())
+        return np.mean(found[200:])
+
+    assert job.each(range(2), floor)[0] < 1.07 * floor(None)
 
 
 # ---- The correction by itself, with estimates that may be as wrong as they can be

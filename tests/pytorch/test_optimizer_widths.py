@@ -145,11 +145,25 @@ def test_lion_gets_no_holdback(job, name, holds_back):
     assert job.each(range(2), delivered_share)[0] == pytest.approx(1 - holds_back / 5, abs=0.05)
 
 
-@pytest.mark.parametrize("is_stock", [True, False])
-def test_several_adams_that_get_neither_correction_nor_holdback_are_told(errors, caplog, is_stock):
-    kind = torch.optim.AdamW if is_stock else type("FusedAdam", (torch.optim.AdamW,), {})
-    errors(lambda module: [kind([each]) for each in module.parameters()])
-    assert ("cannot correct the second moment of" in caplog.text) != is_stock
+OTHER_ADAM = type("FusedAdam", (torch.optim.AdamW,), {})
+
+
+@pytest.mark.parametrize(
+    ("kinds", "holds_back", "is_told"),
+    [
+        ([torch.optim.Adam, torch.optim.AdamW], False, False),
+        ([torch.optim.SGD, torch.optim.SGD], False, False),
+        ([OTHER_ADAM, OTHER_ADAM], True, False),
+        ([torch.optim.Adam, OTHER_ADAM], False, True),
+    ],
+)
+def test_several_optimizers_hold_back_unless_they_have_adam_or_only_sgd(
+    caplog, kinds, holds_back, is_told
+):
+    parameters = dict(nn.Linear(2, 2).named_parameters())
+    optimizers = [kind([each]) for kind, each in zip(kinds, parameters.values(), strict=True)]
+    assert ("shrink" not in for_optimizers(parameters, optimizers, {})["tuning"]) == holds_back
+    assert ("cannot correct the second moment of" in caplog.text) == is_told
 
 
 @is_open("a-hook-without-its-optimizer-loses-the-holdback")

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from torch import Tensor
-from torch.optim import Optimizer
+from torch.optim import SGD, Optimizer
 
 from ringsum.core.settings import is_compression_off, resolve_width
 from ringsum.core.widths import (
@@ -85,8 +85,8 @@ def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any])
     others = [kind.__name__ for kind in adams if kind not in CORRECTED]
     if others and is_coarse and usual is NO_HOLDBACK and "shrink" not in own:
         logger.warning(
-            "ringsum cannot correct the second moment of %s, and holds nothing back where several "
-            "optimizers may play a game. If these play none, give tuning={'shrink': 5}. %s",
+            "ringsum cannot correct the second moment of %s, and holds nothing back beside "
+            "PyTorch's own Adam. Use that for all parameters, or give tuning={'shrink': 5}. %s",
             *(others[0], _HOW_TO_CHECK),
         )
     momentum = max(map(_momentum, optimizers), default=0.0)
@@ -100,10 +100,11 @@ def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any])
 
 
 def _usual_tuning(kinds: Sequence[type]) -> Mapping[str, Any]:
-    """A hook that is told of no optimizer most likely has Adam. Several may be a game's."""
+    """A hook that is told of no optimizer most likely has Adam. Several SGDs may play a game."""
     if any("lion" in kind.__name__.lower() for kind in kinds):
         return LION_TUNING
-    return NO_HOLDBACK if len(kinds) != 1 or kinds[0] in CORRECTED else {}
+    has_adam = not kinds or any(kind in CORRECTED for kind in kinds)
+    return NO_HOLDBACK if has_adam or (len(kinds) > 1 and {*kinds} == {SGD}) else {}
 
 
 def _momentum(optimizer: Optimizer) -> float:

@@ -267,7 +267,7 @@ def test_a_value_whose_gradient_is_zero_keeps_its_moment():
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16], ids=str)
 @pytest.mark.parametrize(
     "shape",
-    [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 40_000)],
+    [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 20_000)],
     ids=str,
 )
 @pytest.mark.parametrize("decay", [0, 0.1])

@@ -131,7 +131,10 @@ def test_an_export_with_tied_weights_says_how_to_load_it(release, shell, tmp_pat
     model.again = torch.nn.Linear(256, 256)
     model.again.weight = model.weight
     load_model(model, tmp_path / "model.safetensors")
-    torch.testing.assert_close(model.state_dict(), load_file(tmp_path / "old.safetensors"))
+    old = load_file(tmp_path / "old.safetensors")
+    if release == LAST:  # It too writes a tied weight once.
+        old["again.weight"] = old["weight"]
+    torch.testing.assert_close(model.state_dict(), old)
 
 
 def test_the_commands_for_a_jobs_folder_work(release, shell, tmp_path):

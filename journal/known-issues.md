@@ -16,14 +16,14 @@ In each table, what is still open comes first, by class. A test that is marked a
 
 | id | what happens | class | origin | state |
 |---|---|---|---|---|
-| B5, [K6](archive/bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**: Fixed for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. Left: a resume from saves that come more often than every 1,000 steps or 25 minutes, a discarded step, and (B23) a lost or rebooted machine or a load. `tests/pytorch/test_stock_feedback.py` shows the first |
+| [B5](bugs/a-resume-from-a-frequent-save-loses-the-residuals.md), [K6](archive/bugs/residuals-are-written-off.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **partly**: Fixed for spikes, for scripts that clear gradients, and for a `Job`'s periodic saves by default. Left: a resume from saves that come more often than every 1,000 steps or 25 minutes, a discarded step, and (B23) a lost or rebooted machine or a load. The first has xfail `test_a_resume_from_a_frequent_save_writes_nothing_off` |
 | B1, [K1](bugs/two-torn-saves-cost-the-good-one.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: Such a save is no longer confirmed, and keeps the one before it. With `check=` it fails. Left: a second torn save costs the last good one, and a function that writes only one process's shards is put in place; xfail `test_two_torn_saves_in_a_row_cost_no_good_one` |
-| [B6](handing-over-a-residual.md) | A warned worker's residual is written off if its grace ends first, if an heir cannot reach it, or on Ctrl-C in `leave()` | loss | known | **open**: Not tried; no test |
+| [B6](bugs/a-leave-that-is-cut-short-loses-the-residual.md) | A warned worker's residual is written off if its grace ends first, if an heir cannot reach it, or on Ctrl-C in `leave()` | loss | known | **open**: Not tried; xfail `test_a_restart_on_the_same_machine_has_what_a_leaver_could_not_hand_over`, but none for the heir |
 | B11, [a false word on the dead](a-quorum-that-follows-the-ring.md) | Two sides commit if `ringsum hosts --gone` names a majority that lives, and the store then loses that word while they are still cut off | wrong | new | **open**: A lease on the word would close it, and was rejected only for its cost; xfail `one_side_goes_on_though_the_word_on_the_dead_is_false_and_the_store_then_loses_it` |
-| [B3](meshes.md) | With `torch.compile` on each block, a tensor-parallel transformer's gradients are 35% off, with or without ringsum | wrong | known | **open**: Not traced; no test |
+| [B3](bugs/compiled-blocks-get-wrong-gradients-under-tensor-parallelism.md) | With `torch.compile` on each block, a tensor-parallel transformer's gradients are 35% off, with or without ringsum | wrong | known | **open**: Not traced; xfail `test_compiled_blocks_get_the_right_gradients_or_are_refused` |
 | [B13](bugs/a-resume-misses-other-data-under-the-same-ids.md) | A resume misses a changed `collate`, or other files under the same ids. A low `min_items` also turns off the comparison of first batches | wrong | known | **open**: Not tried; xfail `test_a_resume_notices_other_data_under_the_same_ids` |
 | [B24](bugs/a-resume-parts-a-view.md) | State that shares memory through a view or an object is parted by a resume that comes before its first write | wrong | known | **open**: Not tried; xfail `test_a_view_that_nothing_has_written_yet_still_shares_after_a_load` |
-| [B30](meshes.md) | A replicated parameter with other gradients in each `"tp"` process passes the check if their norms agree within 0.2% | wrong | known | **open**: Not tried; no test |
+| [B30](bugs/gradients-of-equal-norm-pass-for-equal.md) | A replicated parameter with other gradients in each `"tp"` process passes the check if their norms agree within 0.2% | wrong | known | **open**: Not tried; xfail `test_a_replicated_parameters_different_gradients_of_one_norm_are_noticed` |
 | [B32](../docs/fleet-reference.md#the-store) | Whoever can write to etcd can stop the job. Whoever reads it, or overhears a handshake, can test guesses at the secret, which cannot be changed while a job runs | security | known | **open**: Not tried; no test |
 | [B33](openings-take-the-secret.md) | Gloo, NCCL, torchrun's store and that of a script's own group take no secret. etcd shows a finished run's addresses | security | known | **open**: Not tried; no test |
 | B8, [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **partly**: By its journal's argument a store with a good disk cannot be told from an old one, so to go on could commit a step twice. The default quorum now follows a ring that has grown: script `a_grown_ring_survives_a_death_with_a_doubted_store`. The rest stopped 2 of 25 runs of the checks of `Job`; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` |
@@ -35,17 +35,17 @@ In each table, what is still open comes first, by class. A test that is marked a
 | B34, [a hang after a load costs a timeout](bugs/a-hang-after-a-load-costs-a-timeout.md) | A script that hangs in the step after a load costs `step_timeout`, which fails a lab of `make faults` now and then | hang | new | **open**: The guide to late workers states it. |
 | B42, [K46](archive/known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **partly**: A restart after the end is refused at once. Impossible for a death before the first ring, since something may yet restart it. `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
 | B41, [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **open**: A firewall looks the same as a death. It now holds for agents too, unless `ringsum hosts --gone` names the hosts; xfail `test_a_killed_job_starts_again_soon_on_wholly_other_machines` |
-| [B39](promise-checks.md) | If every holder calls `take_copy()` at once, the ring stands still, and all get `JoinError` | hang | known | **open**: Not tried; no test |
+| [B39](bugs/a-copy-for-every-holder-ends-the-ring.md) | If every holder calls `take_copy()` at once, the ring stands still, and all get `JoinError` | hang | known | **open**: Not tried; xfail `test_members_that_all_ask_for_a_copy_do_not_all_wait_for_one` |
 | B47, [K40](bugs/ctrl-c-ends-a-short-step.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **partly**: `test_a_short_step_survives_ctrl_c_in_any_pass`. Left: the other two, and Ctrl-C between a short step's passes; xfail `test_a_collective_can_be_repeated_after_ctrl_c`, which shows a part |
 | B51, [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **partly**: `test_reading_a_batch_adds_no_variable_to_the_environment`, and `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerates_group_adds_no_variable_once_it_has_threads`. Left: an integration adds some once under a group that the script has made; xfail `test_accelerate_adds_no_variable_under_the_threads_of_a_scripts_own_group` |
 | B50, [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
 | B49, [by hand](bugs/an-addition-between-passes-was-not-averaged.md) | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **partly**: `test_a_workers_own_addition_between_two_passes_is_averaged`. Left: clearing a `.grad` on only some workers; xfail `test_one_worker_may_drop_a_gradient_between_two_passes` |
-| B45, [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes` |
+| B45, [each restart keeps one more save](bugs/each-restart-keeps-one-more-save.md) | `model.save` keeps one more file at each restart, until the disk is full | crash | caused by a fix | **partly**: `RINGSUM_KEEP_REPLACED` bounds them on any disk. Left: it is off by default. `test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes`; xfail `test_restarts_do_not_each_keep_one_more_save_without_extended_attributes` |
 | B46, [K70](bugs/a-private-log-is-trusted.md) | A mount that keeps its entries of the log to itself gives a run that cannot save | crash | known | **partly**: Fixed for three workers or more. Left: a job of two; xfail `test_a_run_saves_though_one_worker_sees_entries_of_its_own` |
 | B48, [an interrupted donor fails its joiner](bugs/an-interrupted-donor-fails-its-joiner.md) | A donor refuses for 10 s after an interrupt in its copy, so frequent interrupts make a joiner raise `JoinError` | crash | new | **open**: Not tried; xfail `test_a_joiner_gets_a_copy_from_a_donor_that_was_interrupted_in_its_save` |
-| [B52](loading-a-scripts-objects.md) | Sound scripts are refused in mid-run: at `optimizer.load_state_dict(best)` with no copy, or at a score that decodes with a sharded model. One corrupt file ends a job that has no `drop_on=` | crash | known | **open**: Not tried; no test |
+| [B52](bugs/a-sound-script-is-refused-in-mid-run.md) | Sound scripts are refused in mid-run: at `optimizer.load_state_dict(best)` with no copy, or at a score that decodes with a sharded model. One corrupt file ends a job that has no `drop_on=` | crash | known | **open**: Not tried; xfail `test_a_load_of_an_optimizers_kept_state_works_or_is_refused_before_training` and `test_a_score_that_decodes_first_works_or_is_refused_before_training`, but none for the file |
 | [B53](reviews/changed-tests-of-the-fleet.md) | A restart that meets the job's end can fail aloud, and the test that showed it was shortened | crash | known | **open**: Not tried; no test |
-| [B83](job-bad-batches.md) | A batch that kills a job's only worker kills every restart, until someone puts it in `leave_out=` | crash | known | **partly**: It is named, `test_a_batch_that_kills_a_jobs_only_worker_is_named_and_can_be_left_out`. Left: nothing drops it |
+| [B83](bugs/a-deadly-batch-kills-every-restart-of-a-lone-worker.md) | A batch that kills a job's only worker kills every restart, until someone puts it in `leave_out=` | crash | known | **partly**: It is named, `test_a_batch_that_kills_a_jobs_only_worker_is_named_and_can_be_left_out`. Left: nothing drops it; xfail `test_a_jobs_only_worker_gets_past_a_batch_that_kills_it` |
 | B9, [a return over a full line](a-return-over-a-full-line.md) | When a third of the workers come back over a nearly full line between halls, the ring evicts healthy members and makes no step: for 62 s with 1,008 workers, and for over 98 s with 192 | promise | new | **open**: Reproduced on one machine. With 1,008 workers, later returns held a step for up to 16 s. Holding admissions until a commit did not help; no test |
 | B10, [a first member that two cannot reach](bugs/a-first-member-that-two-cannot-reach-stays.md) | With no worker to spare, a ring whose first member is cut from two others evicts those two in turn, and makes no step while the cut lasts | promise | new | **open**: No fix was built; xfail `a_ring_with_no_worker_to_spare_evicts_a_first_member_that_two_cannot_reach` |
 | B60, [a recovery waits for two slow workers](bugs/a-recovery-waits-for-two-slow-workers.md) | After a death, the step can wait for a slow worker that the quorum does not need, which fails one seed of `make simulate` | promise | new | **open**: The guide states it. The simulator's seed 17179871317 shows it |
@@ -67,7 +67,7 @@ In each table, what is still open comes first, by class. A test that is marked a
 | [B62](goals-and-figures.md) | 0.3.0 takes 1.27 times the CPU of 366eaa30, 1.52 times its step with 1,000 workers, and more memory | promise | known | **open**: Not tried; the benchmarks show it |
 | [B63](the-long-campaigns.md) | After one kill, the rest of a long shard took 88 s to count | promise | known | **open**: Not tried; no test |
 | [B71](archive/bugs/two-seeds-of-fleets-fail.md) | A joiner that is offered snapshots of two neighbouring rounds loses 30 s | promise | known | **open**: Not tried; no test |
-| [B73](promises.md) | `stacks` gets no answer from a replica with a stopped process, an export to a full disk prints a traceback, `report.worst` and `plan` can be far off, and a misspelt variable is ignored | promise | known | **open**: Not tried; no test |
+| [B73](bugs/some-diagnostics-fail.md) | `stacks` gets no answer from a replica with a stopped process, an export to a full disk prints a traceback, `report.worst` and `plan` can be far off, and a misspelt variable is ignored | promise | known | **open**: Not tried; xfail `test_an_export_to_a_full_disk_says_so_without_a_traceback` and `test_a_misspelt_variable_is_named`, but none for the rest |
 | B74, [K59](the-long-campaigns.md) | `make simulate` has not run whole on this release, and the reference job on 10 Gbit/s, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **partly**: All 34 labs of `make faults` have run, and `make planted-bugs` ran whole before the protocol's last change. Left: the rest, and 98% of the simulator's seeds; no test |
 | B61, [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **partly**: With about a core to each lab, those five passed once the ring was fixed. Left: starved cores, which is K50 |
 | B61, [K61](the-long-campaigns.md) | Some recoveries of `make faults` take longer than their bound | lead/test | known | **partly**: In the last 1,224 faults, one passed its bound by more than the allowance of 2 s. That was [a hang after a load](bugs/a-hang-after-a-load-costs-a-timeout.md). Smaller excesses were not counted, and [an earlier run](promise-checks.md) had 11 in 654. The checker does not count a refusal as a recovery |

@@ -8,7 +8,7 @@
 
 **Cause.** [A late loader takes up a saved place](a-loader-prepared-after-load-state-starts-again.md) if their sizes fit, and a checkpoint of 0.3.0 has no sizes.
 
-**Fix.** A place with no size goes only to a loop that names its stage. Left: other data of exactly the saved size, in a loop with no name. `loader.resume_at(0)` avoids it. The earlier fix stays, since the bug that it mends needs only a kill.
+**Fix.** A place with no size goes only to a loop that names its stage. Left: other data of exactly the saved size, in a loop with no name. `loader.resume_at(0)` avoids it, and now drops the saved place, which had the next restart refused. The earlier fix stays, since the bug that it mends needs only a kill.
 
 **Cost.** A late, unnamed loader still starts again once, from a checkpoint of 0.3.0.
 

@@ -1,6 +1,6 @@
 # Trainer ended early after a change of accumulation
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by.** A test of the fixes to the frameworks, on real processes.
 
@@ -10,6 +10,6 @@
 
 **Fix.** The checkpoint has the steps of an epoch, and any change of them counts.
 
-**Cost.** A checkpoint of 0.3.0 lacks that number.
+**Cost.** A checkpoint of 0.3.0 lacks that number, so a first resume from one still ends early after such a change. Once, one that 0.3.0 had saved after a change of size did too. Neither has a test.
 
 **Test.** `test_trainer_ends_at_its_limit_after_a_change_of_accumulation`

@@ -57,6 +57,7 @@ class Case:
         self.table, self.names = TableTop(self.turns), map("w{}".format, count())
         self.updates, self.scored, self.weights = [], [], []
         self.seen, self.tries, self.restarts = set(), Counter(), Counter()
+        self.late_on = defaultdict(set)
         self.between_turns, self.last_turn, self.whole_from = set(), set(), -1
         self.rounds = self.disturbed_at = self.parted_at = self.played_at = self.most_seats = 0
 
@@ -190,9 +191,12 @@ class Case:
         self.disturbed_at = self.parted_at = self.rounds
 
     def is_late(self, worker, note):
-        """The ring waits for a batch's third try."""
-        has_slow = any(batch.unit % len(self.shares) == 1 for batch in note.finished)
+        """The ring waits for a third try in a row, and the job for a batch that two had late."""
+        slow = [batch for batch in note.finished if batch.unit % len(self.shares) == 1]
+        has_slow = any(len(self.late_on[batch]) < 2 for batch in slow)
         is_late = "slow" in self.faults and has_slow and self.tries[worker.name] < 2
+        for batch in slow * is_late:
+            self.late_on[batch].add(worker.name)
         is_late |= "late" in self.faults and self.dice.random() < 0.1
         self.tries[worker.name] = self.tries[worker.name] + 1 if is_late else 0
         if is_late or note.details.keys() & {"seeking", "failed", "missing", "proven"}:

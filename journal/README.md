@@ -4,6 +4,7 @@ Each entry has one problem, the options with their numbers, what failed, and wha
 An entry is a record of its day: where it differs from [the guides](../README.md#documents), the guides are right. The summaries here are model-written.
 
 - [Known issues](known-issues.md) lists the bugs that are not wholly fixed, and [bugs/](bugs) has their accounts.
+- [The fixes after 0.3.0](the-fixes-after-0.3.0.md) has their counts, costs and checks.
 - [reviews/](reviews) has what second readers and testers found in changed tests and in fixes.
 - [The archive](archive/README.md) has replaced decisions, closed bugs and the figures of earlier builds.
 

@@ -1,6 +1,6 @@
 # Known issues
 
-Here is each known bug that is not wholly fixed. [The archive](archive/fixed-bugs.md) has those that are. The verdicts are model-labelled. They rest on the word of each fix's author and of those who tried to break it.
+Here is each known bug that is not wholly fixed. The archive has those that were fixed [for 0.3.0](archive/fixed-bugs.md) and [since](archive/fixed-since-0.3.0.md). The verdicts are model-labelled. They rest on the word of each fix's author and of those who tried to break it.
 In each table, what is still open comes first, by class. A test that is marked as removed went with its mechanism, and [the review](reviews/changed-tests-of-the-rules.md) says what tests its promise now. [The issues of 0.1.0](archive/known-issues-of-0.1.0.md) have their own.
 
 - **id.** K1 to K101 come from a reading of that release's documents and journal, and B1 to B84 from one of 0.3.0's. The rest are named, most after the script that first showed them. An id links to its account.
@@ -10,7 +10,49 @@ In each table, what is still open comes first, by class. A test that is marked a
 
 ## Found in 0.3.0, or since
 
-<!-- new -->
+Each account says what is left, and names its test. [The archive](archive/fixed-since-0.3.0.md) has those that are fixed.
+
+| bug | class | origin | state |
+|---|---|---|---|
+| B21, [Some survivors cannot save](bugs/some-survivors-cannot-save.md) | loss | known | **partly** |
+| [A resume in float32 loses the owed sum](bugs/a-resume-in-float32-loses-the-owed-sum.md) | loss | new | **open** |
+| B16, [Under `join`, a spike's error spoils a later step](bugs/a-spikes-error-returns-under-join.md) | wrong | known | **partly** |
+| B25, [A forgotten name serves a second job](bugs/a-forgotten-name-serves-a-second-job.md) | wrong | known | **open** |
+| B26, [A very wide matrix has no column scales](bugs/a-very-wide-matrix-has-no-column-scales.md) | wrong | known | **open** |
+| [A `Loader`'s resume reopens an epoch that `break` had ended](bugs/a-loaders-resume-reopens-a-broken-off-epoch.md) | wrong | new | **open** |
+| [A codebook that starts from data collapses](bugs/a-codebook-that-starts-from-data-collapses.md) | wrong | new | **open** |
+| [A hook without its optimizer loses the holdback](bugs/a-hook-without-its-optimizer-loses-the-holdback.md) | wrong | caused by a fix | **open** |
+| [A loader that was prepared after `load_state` started again](bugs/a-loader-prepared-after-load-state-starts-again.md) | wrong | new | **partly** |
+| [A matrix of one row has no column scales](bugs/a-matrix-of-one-row-has-no-column-scales.md) | wrong | new | **partly** |
+| [A warm start takes the old loader's place](bugs/a-warm-start-takes-the-old-loaders-place.md) | wrong | caused by a fix | **partly** |
+| [An unknown optimizer keeps the holdback, and its harm](bugs/an-unknown-optimizer-keeps-the-holdback.md) | wrong | new | **open** |
+| [An unsummed pass after a summed one goes unseen](bugs/an-unsummed-pass-after-a-summed-one.md) | wrong | new | **open** |
+| [SGD near its highest rate blows up](bugs/sgd-near-its-highest-rate-blows-up.md) | wrong | new | **open** |
+| [Trainer ended early after a change of accumulation](bugs/trainer-ends-early-after-a-change-of-accumulation.md) | wrong | new | **partly** |
+| B9, [Heartbeats fill the line, and a return stops the ring](bugs/heartbeats-fill-the-line-and-a-return-stops-the-ring.md) | hang | known | **open** |
+| [A joiner that loads slowly stops a ring with a quorum](bugs/a-joiner-that-loads-slowly-stops-a-ring-with-a-quorum.md) | hang | new | **open** |
+| [A large frozen state stops the ring at a restart](bugs/a-large-frozen-state-stops-the-ring-at-a-restart.md) | hang | new | **open** |
+| [A newcomer's first batch stops a ring with a quorum](bugs/a-newcomers-first-batch-stops-a-ring-with-a-quorum.md) | hang | new | **open** |
+| [A slow joiner holds back the joiners behind it](bugs/a-slow-joiner-holds-back-the-joiners-behind-it.md) | hang | new | **open** |
+| [A slow joiner stops the ring for its copy](bugs/a-slow-joiner-stops-the-ring-for-its-copy.md) | hang | new | **open** |
+| [Each restart sends earlier joiners back to the start](bugs/each-restart-sends-earlier-joiners-back-to-the-start.md) | hang | new | **open** |
+| [While the store is down, one `leave()` halts the ring](bugs/a-leave-halts-the-ring-while-the-store-is-down.md) | hang | new | **partly** |
+| [With a low `min_workers`, one death beside a lost store stops the job for good](bugs/a-low-min-workers-makes-one-death-fatal.md) | hang | new | **open** |
+| [A backup of the store ends a later run](bugs/a-backup-of-the-store-ends-a-later-run.md) | crash | new | **partly** |
+| [A load changed a tensor's strides](bugs/a-load-changes-a-tensors-strides.md) | crash | new | **partly** |
+| [A stateless worker that joins just before a load dies, though it makes that load](bugs/a-stateless-newcomer-dies-at-a-load.md) | crash | new | **partly** |
+| [Joiners need three times the open files](bugs/joiners-need-three-times-the-open-files.md) | crash | new | **open** |
+| [New hosts on an empty store end a ring that is cut off](bugs/new-hosts-on-an-empty-store.md) | crash | new | **open** |
+| [`lengths=` refused a restart on fewer workers](bugs/lengths-refuses-a-restart-on-fewer-workers.md) | crash | new | **partly** |
+| B19, [Residuals grow with short-lived workers](bugs/residuals-grow-with-short-lived-workers.md) | promise | known | **partly** |
+| B57, [Some steps miss 15x](bugs/some-steps-miss-15x.md) | promise | known | **open** |
+| [A hang in a read-ahead names a sound batch](bugs/a-hang-in-a-read-ahead-names-a-sound-batch.md) | promise | caused by a fix | **open** |
+| [A slow link is never found if steps are short](bugs/a-slow-link-is-never-found-if-steps-are-short.md) | promise | new | **open** |
+| [A tuned predictor ends worse without the holdback](bugs/a-tuned-predictor-ends-worse-without-the-holdback.md) | promise | caused by a fix | **open** |
+| [A worker whose name was taken returns once its namesake has left](bugs/a-replaced-worker-returns.md) | promise | new | **open** |
+| [An export of a copied `state_dict` has a tied weight twice](bugs/an-export-of-a-copied-state-repeats-tied-weights.md) | promise | new | **open** |
+| [One long recording widens every bucket](bugs/one-long-recording-widens-every-bucket.md) | promise | new | **open** |
+| [Power spectra as inputs end a little worse](bugs/power-spectra-end-a-little-worse.md) | promise | new | **partly** |
 
 ## Known when 0.3.0 was released
 
@@ -54,14 +96,13 @@ In each table, what is still open comes first, by class. A test that is marked a
 | B66, [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **partly**: the script `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`. Left: 2 schedules of 1,000, from 12 of 100; xfail `no_view_is_written_just_before_a_cut_is_seen_to_heal` |
 | B61, [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: A cap of fourfold still missed the bound, and was undone; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
 | B58, [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **partly**: the script `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_before_the_timeout` (since removed). Left: the pair, and the overlapped backward pass. Not tried; xfail `one_of_a_pair_that_is_ten_times_slower_from_the_start_is_found_slow` |
-| B4, [K54](gates-on-the-frozen-bits.md#why-whisper-loses) | At the defaults, a short fine-tune of Whisper loses 0.3% of its loss and 2% of its error rate. The Conformer's gate of 1% failed with an earlier codec | promise | known | **open**: `early_steps=30` mends the fine-tune's loss, but costs text, so it is no default. That gate has run on only three seeds of one row; no test |
+| B4, [K54](gates-on-the-frozen-bits.md#why-whisper-loses) | At the defaults, a short fine-tune of Whisper loses 0.3% of its loss and 2% of its error rate. The Conformer's gate of 1% failed with an earlier codec | promise | known | **open**: Not measured since [Adam's moment is corrected](the-second-moment.md), which may have mended it. That gate has run on only three seeds of one row; no test |
 | B68, [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **partly**: `test_pause_takes_the_agents_word_if_the_workers_that_it_asked_have_gone`. Left: a job without agents, and Slurm, which has no state for a pause; xfail `test_the_batch_script_does_not_leave_a_paused_job_as_failed` |
 | B68, [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **partly**: `test_a_job_whose_script_dies_with_the_first_node_still_saves_at_the_warning`. Left, and documented: the log until the requeue; no test, since it takes a real Slurm and minutes |
 | B55, [a fault parts a gans turns](bugs/a-fault-parts-a-gans-turns.md) | After a fault, a GAN's turns have different batches in a step | promise | new | **open**: No fix was built; xfail `test_a_death_between_a_gans_turns_leaves_both_with_the_same_batches` |
 | B72, [two releases agents do not meet](bugs/two-releases-agents-do-not-meet.md) | After an upgrade that misses a host, each release's agents start the command, and only their workers are refused | promise | caused by a fix | **partly**: `test_an_agent_starts_nothing_beside_the_running_agents_of_an_earlier_release`. Left: agents of 0.2.0 that start with or after the new ones; no test, since that is 0.2.0's own code |
 | B69, [etcd restarts in quick turn](bugs/etcd-restarts-in-quick-turn.md) | Restarts of etcd's members under 2 s apart cast doubt on it | promise | new | **open**: Not tried; no test |
 | B70, [a leaver waits for idle members](bugs/a-leaver-waits-for-idle-members.md) | While a silent worker is away, `leave()` waits half its timeout if the others are idle | promise | caused by a fix | **open**: Unchanged. `test_a_leaver_with_no_residual_does_not_wait_for_an_idle_member` |
-| B56, [the smaller of two tasks](studies-on-the-frozen-bits.md#two-optimizers) | With turns or two optimizers it ends 0.3 to 0.6% above float32's loss, where the target is 0.3% | promise | new | **open**: The holdback favours the larger. Losses of one size gave two optimizers 0.2% |
 | B57, [Whisper's steps under 15x](gates-on-the-frozen-bits.md#the-bytes-of-make-whisper) | A step that is repeated for a late worker sends a quarter more bytes, so `make whisper` does not have 15x in every step | promise | new | **open**: That is by design. Its check was replaced by one that reports repeats and exact saves apart. `test_any_other_bytes_fail` |
 | B57, [small drawn models](gates-on-the-frozen-bits.md#the-bytes-of-the-drawn-steps) | `make drawn-steps` fails in 2 of 2,000 draws, whose models have under 1e5 values and get 14.9x | promise | new | **open**: `Job`'s empty chunks are mended. The rest needs a new format for votes |
 | [B62](goals-and-figures.md) | 0.3.0 takes 1.27 times the CPU of 366eaa30, 1.52 times its step with 1,000 workers, and more memory | promise | known | **open**: Not tried; the benchmarks show it |
@@ -94,6 +135,8 @@ In each table, what is still open comes first, by class. A test that is marked a
 | B76, [K91](reviews/changed-tests-33371fbe-to-04ed5a7d.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **partly**: [Restored tests](reviews/restored-fault-tests.md): two excuses are gone. Left: the majority that restarts elsewhere, which is K29 |
 | B81, [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **partly**: [Restored tests](reviews/restored-fault-tests.md): only a load that really was ignored may touch the state. Left: the refusing `join`, where the old rule was wrong |
 | B76, [K94](reviews/changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not restored, since abstainers are documented to count. The guide now names this case; no test |
+| a trace lacks a step | Once, on cores that were overloaded about tenfold, `test_a_trace_shows_who_is_slow_and_that_the_others_wait` saw one step of compute for the slow worker, and not two | lead/test | new | **open**: An epoch's end was suspected, but twelve runs near one passed. The test is unchanged |
+| a worker fails in `join` under load | Twice under that load, a script for a full `/dev/shm` lost a worker in `join`, before its fault. Thirteen later runs passed | lead/test | new | **open**: The logs were not kept; no test |
 | a bystander is named with the dead | Once, on starved cores, `test_a_script_that_another_library_ends_first_is_not_named` saw both workers named | lead/test | new | **open**: Not traced; no test |
 | a slow member sent too much | Once, under load, `test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy` counted about one probe too many bytes | lead/test | new | **open**: By inference, a retest fell among its four steps. There was no log; no test |
 | [B15](promises.md) | A gradient once counted though its call raised `StaleGradient`. Where `counted` is `None`, a script cannot know whether to repeat its batch | lead/test | known | **open**: Twelve later cases of `counted` were all right; no test |

@@ -1,10 +1,12 @@
-"""Bugs of a job's state that are known and not fixed."""
+"""Bugs of a job's state and data that are known and not fixed."""
 
+import numpy as np
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
 from open_bugs import given, is_open
 from ringsum.core.errors import BROKEN
+from ringsum.job.batches import _Buckets
 from ringsum.job.state import State
 from ringsum.torch import Batches
 from torch import nn
@@ -65,3 +67,12 @@ def test_a_resume_notices_other_data_under_the_same_ids(launch):
     launch(Collating, 1).ends()
     crew = launch(variant(Collating, steps=6, offset=500), 1)
     assert crew.code("w0") == BROKEN
+
+
+@is_open("one-long-recording-widens-every-bucket")
+def test_one_long_recording_adds_few_batches_to_an_epoch():
+    def batches(durations):
+        return len(_Buckets(durations, 200.0, 30)(0, 0))
+
+    durations = np.linspace(1, 15, 4000)
+    assert batches(np.append(durations, 190)) < 1.1 * batches(durations)

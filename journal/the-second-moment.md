@@ -38,13 +38,13 @@ Through `Job`, with standard errors. The plain recipes have four workers, and se
 | units | +6.1% | -0.14% ± 0.07 | 5 | 19.4x |
 | languages | +5.9% | -1.58% ± 0.21 | 5 | 16.0x |
 | lora | +2.6% | -0.07% ± 0.21 | 5 | 11.5x |
-| rare-rows | +3.2% | 0.00% ± 0.01 | 4 | 21.6x |
-| rare-rows-sgd | +2.6% | +0.01% ± 0.04 | 4 | 17.3x |
-| one-row | +6.1% | 0.00% ± 0.00 | 4 | 1.4x |
+| rare-rows | +3.2% | 0.00% ± 0.01 | 5 | 21.6x |
+| rare-rows-sgd | +2.6% | +0.01% ± 0.03 | 5 | 17.3x |
+| one-row | +6.1% | 0.00% ± 0.00 | 5 | 1.4x |
 | images | +10.0% | +0.45% ± 0.18 | 5 | 16.6x |
 | predictor | -0.3% | +0.44% ± 0.15 | 5 | 15.9x |
 | spectra | +3.0% | +0.64% ± 0.34 | 5 | 16.9x |
-| steep-sgd | 8.8 times | 8.69 ± 0.13 times | 4 | 15.0x |
+| steep-sgd | 8.8 times | 8.72 ± 0.10 times | 5 | 15.0x |
 
 **Power spectra miss the aim of 0.5%, and steep SGD is not mended.** Images and the predictor are only just within it, and on seeds 1 and 2 they gave +1.1% and +0.8%. The predictor is worse than it was: at its best rate, the holdback had also smoothed its noise. An independent check found +0.67% for it at betas of (0.9, 0.95), where 02a09384 had -0.02%.
 

@@ -2,6 +2,9 @@
 
 import math
 import os
+import re
+import subprocess
+import sys
 import threading
 from itertools import groupby
 from pathlib import Path
@@ -11,6 +14,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, variant
+from open_bugs import is_open
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN, Error
 from ringsum.torch import Batches, JobError, Stream
@@ -197,6 +201,18 @@ def test_a_deadly_batch_among_short_shards_has_only_four_victims(length, shard):
     assert len([*groupby(victims)]) == 4, "one worker twice in a row counts once"
 
 
+@ON_A_TABLE
+def test_a_corrupt_last_shard_has_its_second_try_though_that_makes_its_worker_late():
+    def stored(batch):
+        if batch[1] == 19:
+            raise EOFError("it is corrupt")
+        return batch
+
+    job = Plain(shards("all", 20, 2, stored, drop_on=EOFError), epochs=1).launch(4)
+    job.table.skips_empty_rounds = True
+    assert len(job.play(is_late=lambda _, note: "failed" in note.details).counted()) == 38
+
+
 def test_a_loss_that_fails_in_every_replicas_second_process_ends_the_job(replicas):
     def loss(self, items):
         assert "." not in self.name, "on another device"
@@ -267,3 +283,26 @@ def test_workers_that_stall_on_batches_of_their_own_name_them_and_live_on(launch
     crew.wait_for(lambda: "and goes on waiting" in crew.output())
     (crew.folder / "go").touch()
     check_each_item_once(crew.ends(), 1)
+
+
+@is_open("a-hang-in-a-read-ahead-names-a-sound-batch")
+def test_a_worker_whose_loader_hangs_as_it_reads_ahead_names_the_batch_that_hangs(launch):
+    def read(first):
+        if first == 80:  # w0's second shard.
+            threading.Event().wait()
+        return in_pairs((first, first + 40))
+
+    def data(_):
+        return Stream([0, 40, 80, 120], read, key=list, min_items=40, shuffle=False, num_workers=1)
+
+    options = {"step_timeout": 10, "straggler_wait": math.inf}
+    crew = launch(variant(Script, data=data, micro_batches=1, options=options), 2)
+    named = crew.wait_for(lambda: re.search(r"has hung for .* of the shard (\d+)", crew.output()))
+    assert named[1] == "80"
+
+
+@pytest.mark.parametrize("restarts", ["0", "2"])
+def test_the_launcher_tells_a_worker_whether_it_would_be_restarted(restarts):
+    words = "run", "-n1", f"--restarts={restarts}", "--", "printenv", "TORCHELASTIC_MAX_RESTARTS"
+    said = subprocess.check_output([sys.executable, "-m", "ringsum", *words], text=True)
+    assert said.split()[-1] == restarts

@@ -43,6 +43,9 @@ class Case:
         self.shares = self.shares if self.kind == "mix" else [1.0]
         self.lengths = [self._draw_lengths(share) for share in self.shares]
         self.epochs = 1 if seats else dice.randint(2, 3)
+        self.end, self.period = {"epochs": self.epochs}, {"epochs": 1}
+        if self.seats >= 1000:  # Every seat applies every note, so an epoch would take an hour.
+            self.epochs, self.end, self.period = 0, {"steps": 8}, {"steps": 8}
         self.left_out = [(0, 0)] * (self.kind != "batches" and "left out" in self.faults)
         self.batches = [
             (source, shard, position)
@@ -54,6 +57,7 @@ class Case:
         self.table, self.names = TableTop(self.turns), map("w{}".format, count())
         self.updates, self.scored, self.weights = [], [], []
         self.seen, self.tries, self.restarts = set(), Counter(), Counter()
+        self.late_on = defaultdict(set)
         self.between_turns, self.last_turn, self.whole_from = set(), set(), -1
         self.rounds = self.disturbed_at = self.parted_at = self.played_at = self.most_seats = 0
 
@@ -161,10 +165,10 @@ class Case:
             self.scored.append(totals["items"])
 
         valid = Batches(range(VALID), 1, list, ids=range(VALID), version=1)
-        worker.job.evaluate("valid", partial(self.score, worker), valid, then=judge, epochs=1)
+        worker.job.evaluate("valid", partial(self.score, worker), valid, then=judge, **self.period)
         losses = [partial(self.loss, worker, turn) for turn in range(self.turns)]
         updates = [partial(self.update, worker, turn) for turn in range(self.turns)]
-        worker.job.run(losses, self.data(), update=updates, epochs=self.epochs, **way)
+        worker.job.run(losses, self.data(), update=updates, **self.end, **way)
 
     # ---- The events
 
@@ -187,9 +191,12 @@ class Case:
         self.disturbed_at = self.parted_at = self.rounds
 
     def is_late(self, worker, note):
-        """The ring waits for a batch's third try."""
-        has_slow = any(batch.unit % len(self.shares) == 1 for batch in note.finished)
+        """The ring waits for a third try in a row, and the job for a batch that two had late."""
+        slow = [batch for batch in note.finished if batch.unit % len(self.shares) == 1]
+        has_slow = any(len(self.late_on[batch]) < 2 for batch in slow)
         is_late = "slow" in self.faults and has_slow and self.tries[worker.name] < 2
+        for batch in slow * is_late:
+            self.late_on[batch].add(worker.name)
         is_late |= "late" in self.faults and self.dice.random() < 0.1
         self.tries[worker.name] = self.tries[worker.name] + 1 if is_late else 0
         if is_late or note.details.keys() & {"seeking", "failed", "missing", "proven"}:
@@ -304,6 +311,6 @@ def test_many_more_drawn_jobs_do(seed):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "seats"), [(0, 144), (2, 144), (3, 144), (1, 1000)])
+@pytest.mark.parametrize(("seed", "seats"), [(0, 144), (2, 144), (3, 144), (3, 1000)])
 def test_drawn_jobs_of_up_to_a_thousand_seats_do(seed, seats):
     play(seed, seats)

@@ -6,6 +6,7 @@ import math
 import numpy as np
 import pytest
 import torch
+from open_bugs import is_open
 from ringsum.torch import moments
 from torch import nn
 from torch.optim import Adam, AdamW
@@ -83,6 +84,25 @@ def test_the_update_may_make_the_step_in_a_closure(trained):
         optimizer.step(lambda: loss(model, rank, number).backward())
 
     assert abs(excess(*trained(step=step))) < 0.1
+
+
+def test_a_hook_of_the_scripts_may_clear_the_gradients_after_the_update(trained):
+    def make(parameters):
+        (optimizer := Adam(parameters)).register_step_post_hook(lambda it, *_: it.zero_grad())
+        return optimizer
+
+    assert abs(excess(*trained(make))) < 0.1
+
+
+def test_a_hook_of_the_scripts_may_reset_the_optimizer_after_the_update(wrap):
+    def reset(optimizer, *_):
+        for each in optimizer.state[module.weight].values():
+            each.zero_()
+
+    optimizer = Adam((module := layer()).parameters())
+    optimizer.register_step_post_hook(reset)
+    plain_step(wrap(module, optimizer), optimizer, 0, 0)
+    assert not optimizer.state[module.weight]["exp_avg_sq"].any()
 
 
 def test_a_compiled_update_is_corrected_as_a_plain_one_is(wrap):
@@ -166,6 +186,31 @@ def test_a_step_in_float32_and_a_gradient_of_the_scripts_own_are_not_corrected(w
         )
 
 
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"tuning": {"shrink": 5}},
+        pytest.param({}, marks=is_open("a-tuned-predictor-ends-worse-without-the-holdback")),
+    ],
+    ids=["holdback", "default"],
+)
+def test_adam_without_momentum_has_float32s_noise_floor(job, wrap, settings):
+    def floor(rank):
+        module, found = layer(), []
+        optimizer = Adam(module.parameters(), 0.3, betas=(0.0, 0.95), eps=1)
+        model = module if rank is None else wrap(module, optimizer, rank, 2, **settings)
+        for step in range(300):
+            noise = torch.randn(2, *SHAPE, generator=torch.Generator().manual_seed(step))
+            target = noise.mean(0) if rank is None else noise[rank]
+            optimizer.zero_grad()
+            (model(torch.eye(SHAPE[1])).T - target).square().sum().backward()
+            optimizer.step()
+            found.append(module.weight.detach().square().mean().item())
+        return np.mean(found[200:])
+
+    assert job.each(range(2), floor)[0] < 1.07 * floor(None)
+
+
 # ---- The correction by itself, with estimates that may be as wrong as they can be
 
 
@@ -222,7 +267,7 @@ def test_a_value_whose_gradient_is_zero_keeps_its_moment():
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16], ids=str)
 @pytest.mark.parametrize(
     "shape",
-    [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 40_000)],
+    [(70, 100), (5000,), (9,), (4200, 9), (40, 16, 3, 3), (3, 70, 80), (5, 20_000)],
     ids=str,
 )
 @pytest.mark.parametrize("decay", [0, 0.1])

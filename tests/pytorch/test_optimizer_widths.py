@@ -2,6 +2,8 @@
 
 import pytest
 import torch
+from launching import run
+from open_bugs import is_open
 from ringsum.torch import DataParallel
 from ringsum.torch.widths import for_optimizers
 from torch import nn
@@ -141,3 +143,30 @@ def test_lion_gets_no_holdback(job, name, holds_back):
         return float((module.weight.grad * truth).sum() / truth.square().sum())
 
     assert job.each(range(2), delivered_share)[0] == pytest.approx(1 - holds_back / 5, abs=0.05)
+
+
+OTHER_ADAM = type("FusedAdam", (torch.optim.AdamW,), {})
+
+
+@pytest.mark.parametrize(
+    ("kinds", "holds_back", "is_told"),
+    [
+        ([torch.optim.Adam, torch.optim.AdamW], False, False),
+        ([torch.optim.SGD, torch.optim.SGD], False, False),
+        ([OTHER_ADAM, OTHER_ADAM], True, False),
+        ([torch.optim.Adam, OTHER_ADAM], False, True),
+    ],
+)
+def test_several_optimizers_hold_back_unless_they_have_adam_or_only_sgd(
+    caplog, kinds, holds_back, is_told
+):
+    parameters = dict(nn.Linear(2, 2).named_parameters())
+    optimizers = [kind([each]) for kind, each in zip(kinds, parameters.values(), strict=True)]
+    assert ("shrink" not in for_optimizers(parameters, optimizers, {})["tuning"]) == holds_back
+    assert ("cannot correct the second moment of" in caplog.text) == is_told
+
+
+@is_open("a-hook-without-its-optimizer-loses-the-holdback")
+def test_an_adam_that_is_not_corrected_keeps_the_holdback_under_a_bare_hook(tmp_path):
+    run(2, "bare_hook.py", tmp_path)
+    assert float((tmp_path / "share").read_text()) < 0.9

@@ -24,15 +24,22 @@ class Unclaimed:
         rows = ({k: saved[k][at] for k in COLUMNS if k in saved} for at in range(prepared, count))
         self.rows = [{"loops": []} | row for row in rows if row["places"]]
 
+    def give_up(self, size: int | None) -> None:
+        """The script has itself placed a loader of so many samples."""
+        own = next((row for row in self.rows if row.get("dataset_sizes") == size), None)
+        self.rows = [row for row in self.rows if row is not own]
+
     def claim(self, size: int | None, stage: str | None) -> dict[str, Any] | None:
         """The columns for a loader of so many samples, as its loop over that stage begins.
 
         A script may leave finished stages out by itself, so only a name shows whose such a one is.
+        So it is for a place that has no size, since the load may be a warm start on other data.
         """
         fitting = [
             row
             for row in self.rows
             if row.get("dataset_sizes") in (None, size)
+            and (stage or row.get("dataset_sizes") is not None)
             and (stage is None or stage in (row["places"].get("stages") or [stage]))
         ]
         if not fitting:

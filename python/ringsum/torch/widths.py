@@ -7,15 +7,14 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from torch import Tensor
-from torch.optim import Optimizer
+from torch.optim import SGD, Optimizer
 
-from ringsum.core.settings import resolve_width
+from ringsum.core.settings import is_compression_off, resolve_width
 from ringsum.core.widths import (
     LION_TUNING,
     MUON_BITS,
     NO_HOLDBACK,
     RELATIVE_STEP_BITS,
-    is_compression_off,
 )
 from ringsum.torch.moments import CORRECTED
 from ringsum.torch.optimizers import is_zero_redundancy
@@ -79,10 +78,19 @@ def _choose_bits(
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
-    tuning = {**_usual_tuning([*map(_class_of, optimizers)]), **(settings.get("tuning") or {})}
+    usual, own = _usual_tuning([*map(_class_of, optimizers)]), settings.get("tuning") or {}
+    tuning = {**usual, **own}
+    is_coarse = not is_compression_off() and resolve_width(settings)[0] < MUON_BITS
+    adams = [_class_of(each) for each in optimizers if "betas" in each.param_groups[0]]
+    others = [kind.__name__ for kind in adams if kind not in CORRECTED]
+    if others and is_coarse and usual is NO_HOLDBACK and "shrink" not in own:
+        logger.warning(
+            "ringsum cannot correct the second moment of %s, and holds nothing back beside "
+            "PyTorch's own Adam. Use that for all parameters, or give tuning={'shrink': 5}. %s",
+            *(others[0], _HOW_TO_CHECK),
+        )
     momentum = max(map(_momentum, optimizers), default=0.0)
-    is_held_back = "shrink" not in tuning and not is_compression_off()
-    if momentum > _MEASURED_MOMENTUM and is_held_back and resolve_width(settings)[0] < MUON_BITS:
+    if momentum > _MEASURED_MOMENTUM and "shrink" not in tuning and is_coarse:
         logger.warning(
             "ringsum holds back a part of each sum, which was measured only with a momentum of "
             "%g, and this job has %g. tuning=%s turns that off. %s",
@@ -92,10 +100,11 @@ def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any])
 
 
 def _usual_tuning(kinds: Sequence[type]) -> Mapping[str, Any]:
-    """A hook that is told of no optimizer most likely has Adam. Several may be a game's."""
+    """A hook that is told of no optimizer most likely has Adam. Several SGDs may play a game."""
     if any("lion" in kind.__name__.lower() for kind in kinds):
         return LION_TUNING
-    return NO_HOLDBACK if len(kinds) != 1 or kinds[0] in CORRECTED else {}
+    has_adam = not kinds or any(kind in CORRECTED for kind in kinds)
+    return NO_HOLDBACK if has_adam or (len(kinds) > 1 and {*kinds} == {SGD}) else {}
 
 
 def _momentum(optimizer: Optimizer) -> float:

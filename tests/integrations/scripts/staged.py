@@ -113,6 +113,19 @@ def accelerates_late_loaders():
     finish(model)
 
 
+def accelerates_warm_start():
+    """Its second run loads the first's checkpoint, and only then prepares other data."""
+    accelerator, model, optimizer, _ = prepared()
+    if not os.path.exists("last"):
+        late = accelerator.prepare(numbers(16))
+        train(accelerator, model, optimizer, late, lambda: accelerator.save_state("last"), 2, "")
+    else:
+        accelerator.load_state("last")
+        late = accelerator.prepare(numbers(options.more["count"]))
+        train(accelerator, model, optimizer, late, lambda: None, 2, "")
+    finish(model)
+
+
 def fabrics_gan():
     """The options say whether it saves its objects or their states, and who loads them."""
     fabric = lightning.Fabric(
@@ -138,6 +151,36 @@ def fabrics_gan():
         play(fabric.backward, X[batch], *parts.values())
         after_step(step + 1, batch, save)
     finish(generator, critic)
+
+
+def fabrics_warm_start():
+    """It takes a checkpoint's weights alone, and then loads an optimizer's state of its own."""
+    fabric = lightning.Fabric(accelerator="cpu", strategy=for_fabric.RingsumStrategy())
+    fabric.launch()
+
+    def made():
+        model = nn.Linear(WIDTH, WIDTH)
+        return fabric.setup(model, torch.optim.Adam(model.parameters(), 0.01))
+
+    def train(model, optimizer, steps):
+        for step in model.steps(steps):
+            optimizer.zero_grad()
+            fabric.backward(model(X[step]).square().mean())
+            optimizer.step()
+            trial.record("batch", [step + 1, []])
+
+    model, optimizer = made()
+    if not os.path.exists("last"):
+        train(model, optimizer, 2)
+        train(*(second := made()), 7)
+        fabric.save("last", dict(zip("mo", second, strict=True)))
+    elif options.more["resumes"]:
+        fabric.load("last", {"m": model, "o": optimizer})
+        train(model, optimizer, 9)
+    else:
+        fabric.load("last", {"m": model})
+        optimizer.load_state_dict(optimizer.state_dict())
+        train(model, optimizer, 9)
 
 
 def kill_before(step):

@@ -1,6 +1,6 @@
 # A worker whose name was taken returns once its namesake has left
 
-**Open.**
+**Partly fixed.**
 
 **Found by.** A black-box check at 02a09384.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `check_listing` in `worker/mod.rs` sees only the latest view, which lists nobody of that name.
 
-**Fix.** None has been tried. The guide could say "while another process has".
+**Fix.** A side effect of giving a closed worker's place a timer: the namesake now stays listed, so the first worker sees it and ends. Once the namesake is written off, after `write_off_after`, the first can still return. The guide could say so.
 
-**Test.** `test_a_replaced_worker_stays_out_once_its_namesake_has_gone` is expected to fail.
+**Test.** `test_a_replaced_worker_stays_out_once_its_namesake_has_gone`. Its case after the write-off is expected to fail.

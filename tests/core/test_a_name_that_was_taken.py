@@ -3,8 +3,11 @@
 import signal
 import subprocess
 import sys
+import time
 
 import numpy as np
+import pytest
+from open_bugs import is_open
 from support import until
 
 SETTINGS = {"shapes": {"w": (8,)}, "workers": 2, "min_workers": 1, "heartbeat_timeout": 1}
@@ -22,18 +25,23 @@ while True:
 """
 
 
-def test_a_replaced_worker_stays_out_once_its_namesake_has_gone(job):
-    command = [sys.executable, "-c", SLEEPER, job.coordinator.url, str(job.state_dir)]
+@pytest.mark.parametrize(
+    "is_written_off", [False, pytest.param(True, marks=is_open("a-replaced-worker-returns"))]
+)
+def test_a_replaced_worker_stays_out_once_its_namesake_has_gone(job, is_written_off):
+    more = {"write_off_after": 3} if is_written_off else {}
+    script = SLEEPER.replace(str(SETTINGS), str(SETTINGS | more))
+    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
         try:
-            ring = job.join("w0", state=[np.zeros(4)], **SETTINGS)
+            ring = job.join("w0", state=[np.zeros(4)], **SETTINGS, **more)
             ring.allreduce(ONES)
             sleeper.stdout.readline()
             sleeper.send_signal(signal.SIGSTOP)
             ring.allreduce(ONES)
 
             def take_the_name():
-                with job.join("w1", state=[np.zeros(4)], **SETTINGS) as namesake:
+                with job.join("w1", state=[np.zeros(4)], **SETTINGS, **more) as namesake:
                     list(namesake.catch_up())
                     until(lambda: "w1" in namesake.allreduce(ONES).members)
 
@@ -41,6 +49,9 @@ def test_a_replaced_worker_stays_out_once_its_namesake_has_gone(job):
             until(lambda: "w1" in ring.allreduce(ONES).members)
             taking.result()
             ring.allreduce(ONES)
+            for _ in range(60 * is_written_off):
+                ring.allreduce(ONES)
+                time.sleep(0.1)
             sleeper.send_signal(signal.SIGCONT)
             sleeper.stdin.write(b"\n")
             sleeper.stdin.flush()

@@ -72,3 +72,16 @@ impl Roll {
         self.late.fits(members) && self.abstained.fits(members)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roll_of_leavers_alone_asks_for_a_flush_though_none_lacks_an_heir() {
+        let asks_flush = |has_stayer| {
+            Roll { has_stayer, ..Roll::default() }.asks(Position::default())[Kind::Flush]
+        };
+        assert!(asks_flush(false) && !asks_flush(true));
+    }
+}

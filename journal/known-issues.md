@@ -47,9 +47,10 @@ Each account says what is left, and names its test. [The archive](archive/fixed-
 | B19, [Residuals grow with short-lived workers](bugs/residuals-grow-with-short-lived-workers.md) | promise | known | **partly** |
 | B57, [Some steps miss 15x](bugs/some-steps-miss-15x.md) | promise | known | **open** |
 | [A hang in a read-ahead names a sound batch](bugs/a-hang-in-a-read-ahead-names-a-sound-batch.md) | promise | caused by a fix | **open** |
+| [A leaver held the ring up while it waited for a silent store](bugs/a-leaver-held-the-ring-for-a-silent-store.md) | promise | caused by a fix | **partly** |
 | [A slow link is never found if steps are short](bugs/a-slow-link-is-never-found-if-steps-are-short.md) | promise | new | **open** |
 | [A tuned predictor ends worse without the holdback](bugs/a-tuned-predictor-ends-worse-without-the-holdback.md) | promise | caused by a fix | **open** |
-| [A worker whose name was taken returns once its namesake has left](bugs/a-replaced-worker-returns.md) | promise | new | **open** |
+| [A worker whose name was taken returns once its namesake has left](bugs/a-replaced-worker-returns.md) | promise | new | **partly** |
 | [An export of a copied `state_dict` has a tied weight twice](bugs/an-export-of-a-copied-state-repeats-tied-weights.md) | promise | new | **open** |
 | [One long recording widens every bucket](bugs/one-long-recording-widens-every-bucket.md) | promise | new | **open** |
 | [Power spectra as inputs end a little worse](bugs/power-spectra-end-a-little-worse.md) | promise | new | **partly** |

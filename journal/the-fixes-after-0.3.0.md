@@ -9,14 +9,14 @@ This is the account of the first pass over 02a09384's bugs. The verdicts and cou
 | Found by three independent checks of 02a09384: the core, the clients, the operator's tools | 24 |
 | Found by six independent attempts to break the fixes | 36 |
 | Found by older tests, new seeded tests and the simulator | 7 |
-| Of all those, caused by a fix | 29 |
-| Of those 29, still open or partly open | 4 |
-| Accounts that say fixed, including the finds that were known before | FIXED |
-| Still open, partly fixed, or only a lead, in [the known issues](known-issues.md) | OPEN |
+| Of all those, caused by a fix | 31 |
+| Of those 31, still open or partly open | 5 |
+| Accounts that say fixed, including the finds that were known before | 177 |
+| Still open, partly fixed, or only a lead, in [the known issues](known-issues.md) | 113 |
 
 Several accounts can share one cause. A slip that its author caught before the fix was merged is not counted.
 
-The four open ones that fixes caused: [a hook without its optimizer](bugs/a-hook-without-its-optimizer-loses-the-holdback.md), [a tuned predictor](bugs/a-tuned-predictor-ends-worse-without-the-holdback.md), [a warm start](bugs/a-warm-start-takes-the-old-loaders-place.md), and [a hang in a read-ahead](bugs/a-hang-in-a-read-ahead-names-a-sound-batch.md). Their fixes stay, since the old bugs were worse or more common. [One fix](bugs/a-very-wide-matrix-has-no-column-scales.md) was undone.
+The five open ones that fixes caused: [a hook without its optimizer](bugs/a-hook-without-its-optimizer-loses-the-holdback.md), [a tuned predictor](bugs/a-tuned-predictor-ends-worse-without-the-holdback.md), [a warm start](bugs/a-warm-start-takes-the-old-loaders-place.md), [a stall of a second beside a silent store](bugs/a-leaver-held-the-ring-for-a-silent-store.md), and [a hang in a read-ahead](bugs/a-hang-in-a-read-ahead-names-a-sound-batch.md). Their fixes stay, since the old bugs were worse or more common. [One fix](bugs/a-very-wide-matrix-has-no-column-scales.md) was undone.
 
 The worst that a fix caused was [two rings at once](bugs/a-replaced-run-took-the-store-back.md). It passed the simulator, whose store never showed a later run's doubted view. It still does not, so only a unit test and a script on real processes cover that case.
 
@@ -62,7 +62,8 @@ On the fixed `Job`, about 100 random jobs had exact counts, and 41 of those had 
 - **A GPU.** One was asked for eight times with a job ready, and none was free. So `Job` has still not met one, nor has the correction of Adam's moment.
 - **Scale.** Nothing ran on separate machines, and no real ring had more than about 40 workers.
 - **The second round of fixes.** The fixes for the 36 finds were checked against the finders' scripts, but nobody tried anew to break them. A few of their tests, for the agents and the ring, were not seen to fail without the fix, though those scripts were.
-- **The long checks.** `make simulate` ran to 4% of its length, before the ring's last changes. `make planted-bugs`, `faults`, `accuracy`, `whisper`, `job-promises`, `agents` and `slurm` did not run. Each bug's first script was run again after its fix, but not all of them on the last commit.
+- **The long checks.** `make simulate` ran to 4% of its length, before the ring's last changes. Of about 25 planted bugs that were run, two escaped, and both are caught now. The whole of `make planted-bugs`, and `faults`, `accuracy`, `whisper`, `job-promises`, `agents` and `slurm` did not run. Each bug's first script was run again after its fix, but not all of them on the last commit.
+- **A trial of the full check on cores that were overloaded about tenfold** missed the 3 s of `test_all_name_a_killed_worker_and_have_exited_within_three_seconds`, and [one test of traces](known-issues.md). Both are unchanged, and passed on a quiet machine.
 - **Tests of open bugs.** Some older rows of the known issues still have no test that is expected to fail. Each says so.
 - The checks that had been loosened before 0.3.0, and the guides' contradictions, were not taken up.
 

@@ -27,6 +27,7 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | B84, [A full disk ends the coordinator](../bugs/a-full-disk-ends-the-coordinator.md) | known |
 | B7, [A full disk under TensorBoard's folder cost the whole log](../bugs/a-full-log-folder-costs-the-whole-log.md) | known |
 | [A full shared memory keeps the coordinator down](../bugs/a-full-shared-memory-keeps-the-coordinator-down.md) | new |
+| [A full store let the ring's lease lapse](../bugs/a-full-store-let-the-lease-lapse.md) | caused by a fix |
 | [A GAN ended far from its data](../bugs/a-gan-ends-far-from-its-data.md) | new |
 | [A GAN's resume under Accelerate repeated a batch](../bugs/a-gans-resume-under-accelerate-repeats-a-batch.md) | new |
 | [`state_dict()` lets a signal handler save weights that are half copied](../bugs/a-handlers-save-gets-half-a-copy.md) | new |
@@ -53,6 +54,7 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | [A NumPy time made every checkpoint unreadable](../bugs/a-numpy-time-makes-every-checkpoint-unreadable.md) | new |
 | [A packed shard got other rows' gradients](../bugs/a-packed-shard-gets-another-rows-gradient.md) | new |
 | [A passing fault after a resume drops sound batches](../bugs/a-passing-fault-after-a-resume-drops-sound-batches.md) | new |
+| [A passing stall ends a job without restarts](../bugs/a-passing-stall-ends-a-job-without-restarts.md) | caused by a fix |
 | B67, [A pause between generations fails](../bugs/a-pause-between-generations.md) | known |
 | [A pause failed the worker that was outside](../bugs/a-pause-fails-the-worker-that-is-outside.md) | new |
 | [A pause kills the workers that end last](../bugs/a-pause-kills-the-workers-that-end-last.md) | new |
@@ -82,6 +84,7 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | [A discarded step comes back through a restart that has missed an earlier discard](../bugs/a-second-discard-leaks-through-a-restart.md) | new |
 | [A second SIGTERM kills a local job's save](../bugs/a-second-sigterm-kills-a-local-jobs-save.md) | new |
 | [A second stage's optimizer was never seen](../bugs/a-second-stages-optimizer-is-never-seen.md) | new |
+| [A shard that is slow to fetch is dropped](../bugs/a-shard-that-is-slow-to-fetch-is-dropped.md) | caused by a fix |
 | [A short fleet's restart is not counted](../bugs/a-short-fleets-restart-is-not-counted.md) | new |
 | B82, [A short ring had nobody to name](../bugs/a-short-ring-has-nobody-to-name.md) | known |
 | [A shrunken job succeeds without some ranks](../bugs/a-shrunken-job-succeeds-without-some-ranks.md) | new |
@@ -102,6 +105,7 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | [A survivor could be its own witness](../bugs/a-survivor-is-its-own-witness.md) | new |
 | [A survivors' checkpoint went though `keep` covered it](../bugs/a-survivors-checkpoint-goes-though-keep-covers-it.md) | new |
 | [A table with rare rows ended worse](../bugs/a-table-with-rare-rows-ends-worse.md) | new |
+| B26, [A very wide matrix loaded a few owners](../bugs/a-very-wide-matrix-loaded-a-few-owners.md) | caused by a fix |
 | [A warm spare is never checked again](../bugs/a-warm-spare-is-never-checked-again.md) | new |
 | [A warm spare skips rank 0's export](../bugs/a-warm-spare-skips-rank-0s-export.md) | new |
 | [A warned worker holds up an epoch's end](../bugs/a-warned-worker-holds-up-an-epochs-end.md) | new |
@@ -111,8 +115,10 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | [Agents look for a named ring in the wrong place](../bugs/agents-look-for-a-named-ring-in-the-wrong-place.md) | caused by a fix |
 | [An autoencoder learned more slowly](../bugs/an-autoencoder-learns-more-slowly.md) | new |
 | [A late founder replays over later weights if the job's first step had no gradient](../bugs/an-empty-first-step-lets-steps-be-applied-twice.md) | new |
+| [An epoch whose batches all fail is passed over](../bugs/an-epoch-whose-batches-all-fail-is-passed-over.md) | caused by a fix |
 | [An evaluation ended a job whose adapters merge](../bugs/an-evaluation-ends-a-job-whose-lora-merges.md) | new |
 | [An export of an inner module lost its layers' versions](../bugs/an-export-of-a-module-loses-its-layers-versions.md) | new |
+| [An odd, very wide matrix made a panic](../bugs/an-odd-very-wide-matrix-made-a-panic.md) | caused by a fix |
 | [An old SpeechBrain checkpoint was refused](../bugs/an-old-speechbrain-checkpoint-is-refused.md) | caused by a fix |
 | [An outage at a shard's end blocks it for good](../bugs/an-outage-at-a-shards-end-blocks-it-for-good.md) | new |
 | [The watch for signalled outsiders cut an ordinary leave short](../bugs/an-outsiders-signal-cut-an-ordinary-leave-short.md) | caused by a fix |

@@ -8,10 +8,10 @@ This is the account of the first pass over 02a09384's bugs. The verdicts and cou
 |---|--:|
 | Found by three independent checks of 02a09384: the core, the clients, the operator's tools | 24 |
 | Found by six independent attempts to break the fixes | 36 |
-| Found by older tests, new seeded tests and the simulator | 7 |
+| Found by older tests, new seeded tests and the simulator | 8 |
 | Of all those, caused by a fix | 31 |
 | Of those 31, still open or partly open | 5 |
-| Accounts that say fixed, including the finds that were known before | 177 |
+| Accounts that say fixed, including the finds that were known before | 178 |
 | Still open, partly fixed, or only a lead, in [the known issues](known-issues.md) | 113 |
 
 Several accounts can share one cause. A slip that its author caught before the fix was merged is not counted.

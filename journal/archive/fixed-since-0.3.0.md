@@ -167,6 +167,7 @@ Each account has the cause, the fix, its cost and its test. [The known issues](.
 | [Spares start a second run beside a live one](../bugs/spares-start-a-second-run-beside-a-live-one.md) | new |
 | [States went to rings by their position](../bugs/states-go-to-rings-by-position.md) | caused by a fix |
 | [`step_seconds` skews a mix](../bugs/step-seconds-skews-a-mix.md) | new |
+| [Stock PowerSGD aborted a test's process](../bugs/stock-powersgd-aborts-a-tests-process.md) | new |
 | [Survivors' saves filled the disk](../bugs/survivors-saves-fill-the-disk.md) | new |
 | [The cleaner of dead nodes lacks a permission](../bugs/the-cleaner-of-dead-nodes-lacks-a-permission.md) | new |
 | [The commands passed over a survivors' save](../bugs/the-commands-pass-over-a-survivors-save.md) | new |

@@ -22,5 +22,6 @@ Each was read by someone who had not written the change. The verdicts are model-
 | The agents' tests of a drain under `join`, and of a shrink in waves | They had expected success without some ranks | The old ones asserted the bug |
 | The agents' tests of a second signal, and of the last Slurm job's launch | A deliberate change, with both sides pinned | As strict |
 | `lockstep_training.py` | The reference under stock DDP exits at once after a barrier, since Gloo once aborted it at exit | As strict |
+| `test_stock_feedback.py` | Stock PowerSGD trains in a child, since [it could abort the suite](../bugs/stock-powersgd-aborts-a-tests-process.md) | No assertion changed. This row alone had no second reader |
 | `tests/upgrades/test_old_programs.py` | It expects 02a09384 to export a tied weight once | As strict, and wider |
 | Expected failures that now pass | Their marks are removed | The same assertions, or more |

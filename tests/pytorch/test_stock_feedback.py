@@ -1,9 +1,16 @@
 """What stock DDP does with its own error feedback, to compare with a write-off."""
 
+import os
+
 import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook as power
+
+
+def exit_at_once():
+    """If the hook's callback holds the group last, Gloo's thread joins itself, and aborts."""
+    os._exit(0)
 
 
 def train_save_and_resume(rank, folder):
@@ -23,7 +30,7 @@ def train_save_and_resume(rank, folder):
     resumed = torch.load(folder / "saved", weights_only=False)["comm_hook_state"]
     torch.save([state.error_dict[0], resumed.error_dict[0]], folder / f"errors{rank}")
     dist.barrier()
-    dist.destroy_process_group()
+    exit_at_once()
 
 
 def test_stock_powersgd_loses_all_errors_but_rank_0s_at_a_resume_and_repeats_that_one(tmp_path):
@@ -35,20 +42,23 @@ def test_stock_powersgd_loses_all_errors_but_rank_0s_at_a_resume_and_repeats_tha
     assert (second_resumed - second).norm() > second.norm() > 0
 
 
+def train_through_skipped_steps(rank, folder):
+    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=1)
+    model = nn.parallel.DistributedDataParallel(nn.Linear(64, 64, bias=False))
+    state = power.PowerSGDState(None, start_powerSGD_iter=2)
+    model.register_comm_hook(state, power.powerSGD_hook)
+    random, errors = torch.Generator().manual_seed(0), []
+    for size in 1, 1, 1, 1, 0, 100:  # No optimizer takes the last two.
+        model.zero_grad()
+        gradient = size * torch.randn(64, 64, generator=random)
+        (model(torch.eye(64)) * gradient).sum().backward()
+        errors += [each.clone() for each in state.error_dict.values()]
+    torch.save(errors, folder / "errors")
+    exit_at_once()
+
+
 def test_stock_powersgd_does_not_keep_the_older_error_through_a_skipped_step(tmp_path):
-    dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
-    try:
-        model = nn.parallel.DistributedDataParallel(nn.Linear(64, 64, bias=False))
-        state = power.PowerSGDState(None, start_powerSGD_iter=2)
-        model.register_comm_hook(state, power.powerSGD_hook)
-        random, errors = torch.Generator().manual_seed(0), []
-        for size in 1, 1, 1, 1, 0, 100:  # No optimizer takes the last two.
-            model.zero_grad()
-            gradient = size * torch.randn(64, 64, generator=random)
-            (model(torch.eye(64)) * gradient).sum().backward()
-            errors += [each.clone() for each in state.error_dict.values()]
-    finally:
-        dist.destroy_process_group()
-    older, after_zeros, after_a_spike = errors[-3:]
+    torch.multiprocessing.spawn(train_through_skipped_steps, (tmp_path,), nprocs=1)
+    older, after_zeros, after_a_spike = torch.load(tmp_path / "errors")[-3:]
     assert (after_zeros - older).norm() > 0.1 * older.norm(), "that part went with the step"
     assert (after_a_spike - older).norm() > 10 * older.norm(), "later steps get the spike"
